@@ -142,7 +142,8 @@ The recipients' histories showed no second payment.
 
 ### Changes to the outside tools
 
-They spoke the formats and commands of release 0.4. No assertion was removed.
+They spoke the formats and commands of release 0.4. No assertion was removed, but a second model's review found five that became weaker: a null `owned_cents` is skipped between checkpoints; split attempts match on 4 bytes of their hash, not 8;
+hubs and refills are off; the script about rows of totals gets the right `--total`, so it no longer isolates the detection of those rows; and one script lost a precondition on its amount.
 
 | tool | change |
 | --- | --- |

@@ -62,3 +62,27 @@ The changes were not measured one by one, and none at full size.
 | That run then lost its results: the starved replicas had no leader when the coordinator read the payouts. | The read is repeated for up to 5 minutes. |
 
 **Tests.** `tests/cluster/main.rs` covers the screen, the switch and the fault's record. The limits of the drain and the repeated read have no test.
+
+## 6,300 processes
+
+The question for several machines: do all promises hold when a whole machine loses power and its unsynced writes in the peak, and does the simulator predict the cost? One machine cannot lose only a part of its power.
+The commit is 7a291a8f, and [Performance](../../docs/performance.md#real-processes) has the commands and the table. The run took 26 minutes, of which the drain took 4, and ended by itself.
+
+**No promise was broken,** in 10.6 million checks. The 33 late exchanges of the last run did not return. The processes started 160,000 reservations and the simulator 141,000, against 328,000 and 188,000 then.
+
+| in the peak | processes | simulator |
+| --- | --- | --- |
+| counter payments on time, % | 78.9 | 80.6 |
+| the same before the power loss, and from 60 s after it | 83.3, 83.9 | 84.7, 84.6 |
+| median of a payment from a reservation, s | 0.148 | 0.108 |
+| computing: share of a worker's cores, of which three quarters in the kernel | 16 to 24% | |
+| taken by the workers' hosts | 2 to 29% | |
+| the emulator's lag of a frame: median, 99th percentile | 5 ms, 44 ms | |
+
+**The gap outside the fault is 1 point,** against 4.4 in the last run. There, 72 payments were on time only in the simulator, and 42 only on processes. 37 of the 72 were saved, but late.
+The median route crosses about 26 links in sequence, so the emulator's lag explains about 0.13 s of the median's 0.32 s. The rest is presumably computation, disks and the hosts, which the simulator gives no time.
+
+**During the fault the gap is 8 points,** but only 2.2 in the share that was saved at all. So most of it is delay: the report classes 40 late payments as `queueing`, and none in the simulator.
+The restarting machine started 1,050 processes at once, and had 3% idle time at its worst. We take that to be the cause, and did not trace it.
+
+**A sixth of the nodes takes half of the payments with it,** in both runs, since a payment needs its two ends and every relay. The share was back within 7 points in the first minute after the restart, and fully after it.
