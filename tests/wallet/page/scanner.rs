@@ -5,6 +5,7 @@ use serde_json::json;
 use crate::support::browser::Browser;
 use crate::support::camera::Camera;
 use crate::support::network::{DEPOSIT_CENTS, Network, get_text, start_single_node};
+use crate::support::process::wait_until;
 
 impl Browser {
     /// Makes the page count the tones that it starts, in `window.toneCount`.
@@ -77,8 +78,10 @@ async fn scanned_code_is_paid_once_under_double_taps_reloads_and_two_tabs() {
                 browser.wait_for_row("Total", "3.00").await;
             }
         }
-        let position = browser.locate_label("Pay now").await;
+        let (position, balance) = (browser.locate_label("Pay now").await, payer.get_balance());
         browser.tap_screen(&[position, position], 100).await;
+        // An earlier reload cancels the request, which `interruptions.rs` tests.
+        wait_until("the payer has locked the amount", || payer.get_balance() < balance);
         browser.client.refresh().await.unwrap();
         browser.wait_for_text("Paid").await;
         browser.client.switch_to_window(second_tab).await.unwrap();
