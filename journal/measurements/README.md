@@ -3,6 +3,7 @@
 - [What congested links carry, on slow radios and in a burst](congested-links.md)
 - [What the fixes after 0.3 cost in three towns](cost-of-the-fixes.md)
 - [What the redesign after 0.4 cost in eight towns](cost-of-the-redesign.md)
+- [Figures of the commits before release 0.5](figures-before-0-5.md)
 - [The record of the final build](final-record.md)
 - [The first working commit is a97a1bb](first-working-commit.md)
 - [Five towns against 0.4, and what slow connected towns lose](five-towns-and-slow-splits.md)
