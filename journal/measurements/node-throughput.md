@@ -129,3 +129,8 @@ Not adopted:
 - Building the curve library without overflow checks gains 1 to 4% per multiplication.
 - A table per hop key would make the payer's two key agreements fixed-base, and save 38 µs of about 500. It takes 30 kB per key.
 - Batch verification accepts some signatures that the ledger's strict verification rejects, so a relay could hold a proof that does not pay.
+
+## Release 0.5
+
+The rate is [that of 0.4](release-0-5.md#throughput-through-one-relay). A profile of 7b0c8685 on a busy machine was flat: key agreements took 11%, the store's commits 11%, verifications 10% and fixed-base multiplications 7%.
+No repeated work had over 2%, so nothing was changed. The curve library's AVX-512 backend would [shorten two of those](node-computation.md), and stays off because it had returned wrong points until recently.

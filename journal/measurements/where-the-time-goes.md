@@ -135,3 +135,8 @@ Reach still costs the most, 7.7 points. [The loss budget](../decisions/hubs-firs
 
 The question for a separate machine: from day 3 on, when funds run out, does the town of 6,300 nodes follow the small town, or its own replay by maximum flow, which lies 10 points higher?
 The local machine cannot spare the cores for the hours that this takes.
+
+**The run did not answer it.** `storm --seed 301` at 7b0c8685 ran for 150 minutes on 8 threads, in about 6 GB, and was stopped an hour of simulated time before it would have written day 3.
+Days 1 and 2 had 85.4 and 80.8% on time, or 85.6 and 81.2% of the affordable payments. The small town has 86.7 and 80.5%. The days took about 43, 50 and 58 minutes, so ten would take over 8 hours on such a machine.
+
+At 7a291a8f, day 1 ran with its drain on the given and on the planned channels, and both kept all five promises. [Performance](../../docs/performance.md#the-storm) has the figures.
