@@ -3,6 +3,10 @@
 mod clocks;
 mod cluster;
 mod faults;
+mod host_names;
+#[allow(dead_code, reason = "the wallet's tests use the rest")]
+#[path = "../wallet/support/name_server.rs"]
+mod name_server;
 mod operation;
 #[allow(dead_code, reason = "the wallet's tests use the rest")]
 #[path = "../wallet/support/process.rs"]

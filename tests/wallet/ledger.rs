@@ -8,6 +8,7 @@ pub mod downtime;
 pub mod exit_codes;
 pub mod fence;
 pub mod gateways;
+pub mod host_names;
 pub mod limits;
 pub mod lost_filings;
 pub mod lost_roster;

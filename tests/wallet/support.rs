@@ -5,6 +5,7 @@ pub mod camera;
 pub mod committed_payment;
 pub mod ledger_proxy;
 pub mod link;
+pub mod name_server;
 pub mod namespace;
 pub mod network;
 pub mod process;

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use meshpay_ledger::Audit;
 use meshpay_platform::directory::{create_private_directory, restrict_directory};
+use meshpay_platform::resolver::get_resolver;
 use meshpay_protocol::Identity;
 use redb::Durability;
 use serde::de::DeserializeOwned;
@@ -20,6 +22,9 @@ use crate::storage::build_single_replica_metadata;
 use crate::storage::database::{Database, RECORDS, read_metadata, write_metadata};
 use crate::storage::metadata::Metadata;
 use crate::{ServerError, key_file};
+
+/// How long a status request waits for the first lookup of a host name, before its own timeout starts.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// One member of the cluster, or one given address that belongs to no known member.
 #[derive(Debug)]
@@ -93,6 +98,7 @@ async fn send_request<T: DeserializeOwned>(
 
 /// Asks the replica at `address` for its role and position.
 pub async fn fetch_status(address: &str, operator: &Identity) -> io::Result<ReplicaStatus> {
+    get_resolver().wait_for_address(address, LOOKUP_TIMEOUT).await?;
     Ok(timeout(CALL_TIMEOUT, send_request(address, operator, &Request::GetStatus)).await??.0)
 }
 

@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak, mpsc};
 use std::time::{Duration, Instant};
 
 use meshpay_base::Timestamp;
+use meshpay_platform::resolver::{LOOKUP_INTERVAL, get_resolver};
 use meshpay_protocol::Identity;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, RaftMetrics, SnapshotPolicy};
@@ -105,6 +106,7 @@ impl Replica {
         let mut failure = self.failure.subscribe();
         let error = loop {
             tokio::select! {
+                () = self.resolve_members() => {}
                 result = self.run_session() => if let Err(error) = result { break error },
                 message = async { failure.wait_for(Option::is_some).await.ok()?.clone() } => {
                     break io::Error::other(message.unwrap_or_default());
@@ -114,6 +116,17 @@ impl Replica {
         self.storage
             .take_failure()
             .unwrap_or_else(|| error.downcast().unwrap_or_else(ServerError::Replication))
+    }
+
+    /// Keeps the addresses of all members current, and never returns. A follower calls no other follower
+    /// until an election, when the name server may be down.
+    async fn resolve_members(&self) {
+        loop {
+            for (_, node) in self.get_newest_membership().nodes() {
+                get_resolver().start_lookup(&node.addr, LOOKUP_INTERVAL);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Stops Raft and closes the database.

@@ -3,14 +3,14 @@
 mod revision_file;
 
 use std::io;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use meshpay_base::Timestamp;
+use meshpay_platform::resolver::{AttemptError, Failover, get_resolver};
 use meshpay_protocol::codec::{DecodeError, decode, decode_versioned, encode_versioned};
 use meshpay_protocol::ledger::{
     AccountView, Agreement, ChannelList, SealedAnswer, SealedRequest, Signed, SyncNonce,
@@ -19,7 +19,7 @@ use meshpay_protocol::ledger::{
 use meshpay_protocol::{Amount, Identity, NodeKey};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use self::revision_file::RevisionFile;
 use crate::limits::{
@@ -389,31 +389,29 @@ impl Client {
         }
         let delay =
             FAILOVER_DELAY + Duration::from_secs((request.len() / FAILOVER_BYTES_PER_S) as u64);
-        let (start_index, count) =
-            (self.preferred_index.load(Ordering::Relaxed), self.addresses.len());
-        let mut indexes = (0..count).map(|offset| (start_index + offset) % count);
-        let (mut attempts, mut errors) = (FuturesUnordered::new(), Vec::new());
-        loop {
-            attempts.extend(indexes.next().map(|index| async move {
-                (index, self.send_to_replica(&self.addresses[index], request).await)
-            }));
-            let attempt = tokio::select! {
-                attempt = attempts.next() => attempt,
-                () = sleep(delay), if indexes.len() > 0 => continue,
-            };
-            let Some((index, result)) = attempt else { return Err(merge_errors(errors)) };
-            match result.and_then(|reply| accept_reply(reply).ok_or(ClientError::UnexpectedReply)) {
-                Ok(value) => {
-                    self.preferred_index.store(index, Ordering::Relaxed);
-                    return Ok(value);
-                }
-                Err(error) => errors.push(error),
-            }
-        }
+        let mut endpoints = Vec::from_iter(self.addresses.iter().map(String::as_str));
+        endpoints.rotate_left(self.preferred_index.load(Ordering::Relaxed));
+        let accept_reply = &accept_reply;
+        let attempt = |endpoint, address| async move {
+            let reply = self.send_to_replica(endpoint, address, request).await?;
+            accept_reply(reply).ok_or(ClientError::UnexpectedReply)
+        };
+        let failover = Failover { delay, lookup_timeout: self.timeout };
+        let result = get_resolver().try_addresses(&endpoints, failover, attempt).await;
+        let (endpoint, value) = result.map_err(merge_errors)?;
+        let index = self.addresses.iter().position(|address| address == endpoint);
+        self.preferred_index.store(index.expect("the endpoint is listed"), Ordering::Relaxed);
+        Ok(value)
     }
 
-    async fn send_to_replica(&self, address: &str, request: &[u8]) -> Result<Reply, ClientError> {
-        let stream = async { timeout(self.timeout, TcpStream::connect(address)).await? };
+    /// Sends `request` to `socket_address`, which is one of those of the configured `address`.
+    async fn send_to_replica(
+        &self,
+        address: &str,
+        socket_address: SocketAddr,
+        request: &[u8],
+    ) -> Result<Reply, ClientError> {
+        let stream = async { timeout(self.timeout, TcpStream::connect(socket_address)).await? };
         let stream = (stream.await)
             .map_err(|cause| ClientError::Connection { address: address.to_owned(), cause })?;
         let response = self.exchange_bytes(stream, request).await;
@@ -449,18 +447,26 @@ impl Client {
 }
 
 /// Returns the most informative error of one request's attempts. It is ambiguous if any of them is.
-fn merge_errors(errors: Vec<ClientError>) -> ClientError {
+fn merge_errors(errors: Vec<AttemptError<ClientError>>) -> ClientError {
+    let errors = errors.into_iter().map(|error| match error {
+        AttemptError::Lookup { endpoint, cause } => {
+            ClientError::Connection { address: endpoint.to_owned(), cause }
+        }
+        AttemptError::Address(error) => error,
+    });
     let rank = |error: &ClientError| match error {
         ClientError::Connection { .. } => 0,
         ClientError::Disconnected { .. } | ClientError::Timeout(_) => 1,
         ClientError::Unsigned(RequestError::NoLeader) => 2,
         _ => 3,
     };
-    let merged = errors.into_iter().reduce(|first, second| match (first, second) {
+    let merged = errors.reduce(|first, second| match (first, second) {
         (
             ClientError::Connection { address, cause },
             ClientError::Connection { address: other, .. },
-        ) => ClientError::Connection { address: format!("{address} or {other}"), cause },
+        ) if address.split(" or ").all(|listed| listed != other) => {
+            ClientError::Connection { address: format!("{address} or {other}"), cause }
+        }
         (first, second) => std::cmp::max_by_key(second, first, rank),
     });
     merged.expect("a client has an address")

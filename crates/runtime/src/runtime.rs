@@ -143,6 +143,7 @@ impl Drop for NodeRuntime {
 impl NodeRuntime {
     /// The most blocking tasks of a node at a time: a commit, and a read and an edit of the address
     /// book. With fewer blocking threads in the tokio runtime, a commit can wait for the others.
+    /// No task on those threads may wait for the network, as tokio's name lookups do.
     pub const MAX_BLOCKING_TASK_COUNT: usize = 3;
 
     /// Locks `home`, inside a tokio runtime. With a `seed`, the home needs no key file.

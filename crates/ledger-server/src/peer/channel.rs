@@ -5,11 +5,13 @@
 //! numbered, so none can be replayed, and a reply was always written after its request.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
 use meshpay_ledger::limits::MAX_RESPONSE_BYTES;
+use meshpay_platform::resolver::{AttemptError, Failover, get_resolver};
 use meshpay_protocol::Identity;
 use meshpay_protocol::codec::{encode, hash};
 use serde::Serialize;
@@ -26,6 +28,9 @@ pub(crate) const MARKER: u8 = 0xfe;
 pub(crate) const OPERATOR_ID: ReplicaId = 0;
 const VERSION: u8 = 1;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The delay between two addresses of one name is that of RFC 8305.
+const FAILOVER: Failover =
+    Failover { delay: Duration::from_millis(250), lookup_timeout: HANDSHAKE_TIMEOUT };
 /// The limit of the first frame, which arrives before the other end is authenticated.
 const MAX_FIRST_FRAME_BYTES: usize = 16 << 10;
 const MAX_FRAME_BYTES: usize = 2 * MAX_RESPONSE_BYTES;
@@ -53,9 +58,24 @@ impl FrameCipher {
 }
 
 impl Channel {
-    /// Connects to `address` as replica `source_id`, and sends `hello`.
+    /// Connects to `endpoint` as replica `source_id`, and sends `hello`.
     pub async fn connect(
-        address: &str,
+        endpoint: &str,
+        identity: &Identity,
+        source_id: ReplicaId,
+        hello: &impl Serialize,
+    ) -> io::Result<Self> {
+        let attempt = |_, address| Self::connect_to_address(address, identity, source_id, hello);
+        match get_resolver().try_addresses(&[endpoint], FAILOVER, attempt).await {
+            Ok((_, channel)) => Ok(channel),
+            Err(mut errors) => match errors.pop().expect("a failure has a cause") {
+                AttemptError::Lookup { cause, .. } | AttemptError::Address(cause) => Err(cause),
+            },
+        }
+    }
+
+    async fn connect_to_address(
+        address: SocketAddr,
         identity: &Identity,
         source_id: ReplicaId,
         hello: &impl Serialize,

@@ -24,7 +24,7 @@ pub(crate) struct NetworkDriver {
     /// Absent while the radio is stopped.
     discovery: Option<Discovery>,
     resolver: Resolver,
-    /// The last results of the resolver while the radio is stopped, which ends the resolver's thread.
+    /// The last results of the resolver while the radio is stopped, which ends its lookups.
     parked_resolutions: Option<Vec<Resolution>>,
     timer: Timer,
 }

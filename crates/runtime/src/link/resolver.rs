@@ -1,18 +1,17 @@
 //! The neighbors that the configuration lists, and their current addresses.
 
 use std::fmt;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::io;
+use std::net::SocketAddr;
 use std::str::FromStr;
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
 
+use meshpay_platform::resolver::{LOOKUP_INTERVAL, get_resolver};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 
 use super::neighbors::ListedAddress;
 
-/// How often host names are looked up again.
-const LOOKUP_INTERVAL: Duration = Duration::from_secs(10);
 /// The addresses that are used of one host name.
 const MAX_HOST_ADDRESS_COUNT: usize = 4;
 
@@ -92,14 +91,17 @@ impl Resolution {
             .map(|&address| ListedAddress { address, is_internet: self.is_internet })
     }
 
-    fn look_up(&mut self) {
-        match self.endpoint.0.to_socket_addrs() {
+    /// Returns whether `result` changed anything.
+    fn apply_lookup(&mut self, result: io::Result<Vec<SocketAddr>>) -> bool {
+        let previous = self.clone();
+        match result {
             Ok(addresses) => {
-                self.addresses = select_addresses(&self.addresses, addresses.collect());
+                self.addresses = select_addresses(&self.addresses, addresses);
                 self.error = None;
             }
             Err(error) => self.error = Some(error.to_string()),
         }
+        *self != previous
     }
 }
 
@@ -112,11 +114,10 @@ fn select_addresses(current: &[SocketAddr], mut found: Vec<SocketAddr>) -> Vec<S
     found
 }
 
-/// Looks host names up on a thread of its own, since a lookup can block for long when the internet is
-/// down. The thread ends after the resolver is dropped.
+/// Keeps the addresses of the listed host names current until it is dropped.
 pub(super) struct Resolver {
     pub resolutions: watch::Receiver<Vec<Resolution>>,
-    _stop: mpsc::Sender<()>,
+    _tasks: JoinSet<()>,
 }
 
 impl Resolver {
@@ -126,31 +127,28 @@ impl Resolver {
         endpoints: impl Iterator<Item = (Endpoint, bool)>,
         previous: &[Resolution],
     ) -> Self {
-        let mut resolutions = Vec::from_iter(endpoints.map(|(endpoint, is_internet)| {
+        let resolutions = Vec::from_iter(endpoints.map(|(endpoint, is_internet)| {
             let addresses = match previous.iter().find(|it| it.endpoint == endpoint) {
                 Some(resolution) => resolution.addresses.clone(),
                 None => Vec::from_iter(endpoint.to_address()),
             };
             Resolution { endpoint, is_internet, addresses, error: None }
         }));
-        let ((sender, receiver), (stop, stopped)) =
-            (watch::channel(resolutions.clone()), mpsc::channel());
-        if resolutions.iter().any(|resolution| resolution.endpoint.to_address().is_none()) {
-            std::thread::spawn(move || {
+        let ((sender, receiver), mut tasks) = (watch::channel(resolutions.clone()), JoinSet::new());
+        for (index, Resolution { endpoint, .. }) in resolutions.into_iter().enumerate() {
+            if endpoint.to_address().is_some() {
+                continue;
+            }
+            let sender = sender.clone();
+            tasks.spawn(async move {
                 loop {
-                    for index in 0..resolutions.len() {
-                        resolutions[index].look_up();
-                        if *sender.borrow() != resolutions {
-                            sender.send_replace(resolutions.clone());
-                        }
-                    }
-                    if stopped.recv_timeout(LOOKUP_INTERVAL) != Err(RecvTimeoutError::Timeout) {
-                        return;
-                    }
+                    let result = get_resolver().look_up_addresses(&endpoint.0).await;
+                    sender.send_if_modified(|resolutions| resolutions[index].apply_lookup(result));
+                    tokio::time::sleep(LOOKUP_INTERVAL).await;
                 }
             });
         }
-        Self { resolutions: receiver, _stop: stop }
+        Self { resolutions: receiver, _tasks: tasks }
     }
 }
 
@@ -162,8 +160,8 @@ mod tests {
         numbers.iter().map(|&number| ([127, 0, 0, number], 7500).into()).collect()
     }
 
-    #[test]
-    fn endpoint_keeps_its_addresses_when_the_list_changes() {
+    #[tokio::test]
+    async fn endpoint_keeps_its_addresses_when_the_list_changes() {
         // The C library rejects this name without a query.
         let endpoint: Endpoint = "empty..label:7500".parse().unwrap();
         let addresses = list_addresses(&[1]);

@@ -36,6 +36,8 @@ pub(super) struct EventLoop<'a, L> {
     request_count: u64,
     /// What the node was last told.
     device_status: DeviceStatus,
+    /// Outlives each sync, since it knows which replica answered last.
+    ledger_client: Option<meshpay_ledger::Client>,
 }
 
 impl<'a, L: LinkDriver> EventLoop<'a, L> {
@@ -58,6 +60,7 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
             replies,
             request_count: 0,
             device_status,
+            ledger_client: None,
         }
     }
 
@@ -286,22 +289,29 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         });
     }
 
+    /// Returns the client of the `ledger` setting, which a reload may have changed.
+    fn get_ledger_client(&mut self) -> Option<meshpay_ledger::Client> {
+        let addresses = self.runtime.config.ledger.as_ref()?;
+        self.ledger_client.take_if(|client| client.get_addresses() != addresses.as_slice());
+        Some(
+            self.ledger_client
+                .get_or_insert_with(|| meshpay_ledger::Client::new(addresses))
+                .clone(),
+        )
+    }
+
     fn start_ledger_sync(&mut self, sync_request: Box<Signed<SyncRequest>>) {
-        let (ledger, identity) =
-            (self.runtime.config.ledger.clone(), self.runtime.identity.clone());
+        let (client, identity) = (self.get_ledger_client(), self.runtime.identity.clone());
         let ledger_key = self.node.get_ledger_key();
         self.tasks.spawn(async move {
-            let Some(address) = ledger else {
+            let Some(client) = client else {
                 return Ok(Input::Ledger(Err(SyncError::NotConfigured)));
             };
-            let cause = match meshpay_ledger::Client::new(address)
-                .with_ledger_key(ledger_key)
-                .sync(&identity, *sync_request)
-                .await
-            {
-                Ok(view) => return Ok(Input::Ledger(Ok(view))),
-                Err(cause) => cause,
-            };
+            let cause =
+                match client.with_ledger_key(ledger_key).sync(&identity, *sync_request).await {
+                    Ok(view) => return Ok(Input::Ledger(Ok(view))),
+                    Err(cause) => cause,
+                };
             if matches!(cause, meshpay_ledger::ClientError::OtherVersion(_)) {
                 tracing::warn!(%cause, "the ledger runs another release");
             }
@@ -315,12 +325,12 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
     }
 
     fn start_forward(&mut self, id: ForwardId, request: SealedRequest) {
-        let ledger = self.runtime.config.ledger.clone();
+        let client = self.get_ledger_client();
         self.tasks.spawn(async move {
-            let Some(address) = ledger else {
+            let Some(client) = client else {
                 return Ok(Input::LedgerForwarded { id, result: Err(ForwardError::Unreachable) });
             };
-            let result = meshpay_ledger::Client::new(address).forward_request(request).await;
+            let result = client.forward_request(request).await;
             let result = result.map_err(|cause| {
                 tracing::debug!(%cause, "forwarding a sync failed");
                 if cause.is_permanent() {
