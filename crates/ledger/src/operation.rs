@@ -173,6 +173,9 @@ impl LedgerState {
             }
         }
         if !self.is_recovering() {
+            self.extend_disputes(request.signer);
+            // A submission may have ended the extension of a window that is over.
+            self.advance_time(self.time);
             self.record_readiness(request);
         }
         if let Some(report) = request.body.report {

@@ -7,7 +7,9 @@ use meshpay_protocol::limits::MAX_PART_COUNT;
 use meshpay_protocol::state::{BootNonce, ChannelState, Operation, Side, SignedState};
 use meshpay_protocol::{Amount, ChannelId, Condition, Defect, Lock, LockReference, NodeKey, Proof};
 
-use crate::disputes::dispute::{Dispute, check_evidence, collect_refills, iter_proofs};
+use crate::disputes::dispute::{
+    Dispute, WINDOW_EXTENSION, check_evidence, collect_refills, iter_proofs,
+};
 use crate::disputes::downtime::get_refund_time;
 use crate::error::ActionError;
 use crate::filings::funding::list_claims;
@@ -39,10 +41,35 @@ impl LedgerState {
         if dispute.is_agreed() && !self.is_refill_lost(id, &dispute) {
             self.end_dispute(id, &dispute);
         } else if !matches!(&self.channels[&id].stage, Stage::Disputed(old) if *old == dispute) {
-            *self.edit_stage(id) = Stage::Disputed(dispute);
-            self.index_channel(id);
+            self.set_dispute(id, dispute);
         }
         Ok(())
+    }
+
+    /// Leaves `requester` a whole window for its next sync in each dispute that awaits it, since the answer
+    /// to this sync may be the first that shows the dispute (L2a).
+    pub(crate) fn extend_disputes(&mut self, requester: NodeKey) {
+        if self.experiments.has_defect(Defect::NoWindowExtension) {
+            return;
+        }
+        let extended = Vec::from_iter(self.iter_channels(&requester).filter_map(|channel| {
+            let Stage::Disputed(dispute) = &channel.stage else { return None };
+            let (opening, ends_at) = (channel.get_opening(), dispute.ends_at?);
+            let side = opening.find_side(&requester).filter(|side| dispute.is_awaited(*side))?;
+            let end = self.time.min(self.postpone_deadline(ends_at)) + WINDOW_EXTENSION;
+            (end > dispute.extensions.map_or(ends_at, |it| it[side])).then(|| {
+                let mut dispute = dispute.clone();
+                dispute.extensions.get_or_insert([ends_at; 2])[side] = end;
+                (opening.to_channel_id(), dispute)
+            })
+        }));
+        extended.into_iter().for_each(|(id, dispute)| self.set_dispute(id, dispute));
+    }
+
+    fn set_dispute(&mut self, id: ChannelId, dispute: Box<Dispute>) {
+        self.unindex_channel(id);
+        *self.edit_stage(id) = Stage::Disputed(dispute);
+        self.index_channel(id);
     }
 
     /// Keeps `evidence` for the requester's later submissions, unless a newer state is filed (V9).
@@ -265,7 +292,7 @@ impl LedgerState {
     pub(crate) fn index_channel(&mut self, id: ChannelId) {
         let channel = &self.channels[&id];
         if let Stage::Disputed(dispute) = &channel.stage {
-            self.timers.extend(dispute.ends_at.map(|time| (time, Timer::Channel(id))));
+            self.timers.extend(dispute.get_end().map(|time| (time, Timer::Channel(id))));
         }
         for lock in channel.iter_pending_locks() {
             self.claim_timers
@@ -279,7 +306,7 @@ impl LedgerState {
     pub(crate) fn unindex_channel(&mut self, id: ChannelId) {
         let Some(channel) = self.channels.get(&id) else { return };
         if let Stage::Disputed(dispute) = &channel.stage
-            && let Some(time) = dispute.ends_at
+            && let Some(time) = dispute.get_end()
         {
             self.timers.remove(&(time, Timer::Channel(id)));
         }
@@ -306,9 +333,7 @@ impl LedgerState {
     /// expense of its offerer's payout, which by now includes the locks that the offerer settled.
     fn end_dispute(&mut self, id: ChannelId, dispute: &Dispute) {
         let state = dispute.decide_state();
-        if let Some(time) = dispute.ends_at {
-            self.timers.remove(&(time, Timer::Channel(id)));
-        }
+        self.unindex_channel(id);
         let ranks = dispute.submitted.each_ref().map(|it| it.as_ref().map(|it| it.get_rank()));
         self.submitted_ranks.insert(id, ranks);
         self.mark_changed(RecordKey::SubmittedRanks(id));

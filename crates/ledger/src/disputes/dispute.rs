@@ -1,5 +1,7 @@
 //! The evidence of a close, and the state that it decides.
 
+use std::time::Duration;
+
 use meshpay_base::Timestamp;
 use meshpay_protocol::ledger::{Consent, DisputeStatus, OfferedLocks, Submission};
 use meshpay_protocol::limits::{
@@ -13,10 +15,13 @@ use minicbor::{Decode, Encode};
 
 use crate::error::ActionError;
 
+/// One tick less than a window. An end that sees a whole window keeps draining, so each of its syncs would extend it again.
+pub(crate) const WINDOW_EXTENSION: Duration = DISPUTE_WINDOW.saturating_sub(Duration::from_secs(1));
+
 /// A close that is not paid out yet.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
 pub(crate) struct Dispute {
-    /// The first time at which a submission is too late; absent until a party forces the close.
+    /// The end of the window without extensions; absent until a party forces the close.
     #[n(0)]
     pub ends_at: Option<Timestamp>,
     /// What each side submitted. The opposite side signed it.
@@ -27,9 +32,24 @@ pub(crate) struct Dispute {
     pub offered: [OfferedLocks; 2],
     #[n(3)]
     pub consents: [Option<Consent>; 2],
+    /// How long the window stays open for each side while that side [is awaited](Self::is_awaited) (L2a).
+    #[n(4)]
+    pub extensions: Option<[Timestamp; 2]>,
 }
 
 impl Dispute {
+    /// Returns the first time at which a submission is too late, before any downtime.
+    pub fn get_end(&self) -> Option<Timestamp> {
+        let awaited = Side::BOTH.into_iter().filter(|side| self.is_awaited(*side));
+        let extensions = awaited.filter_map(|side| Some(self.extensions?[side]));
+        Some(extensions.fold(self.ends_at?, Timestamp::max))
+    }
+
+    /// Whether `side` may hold a signature of its peer that it has not submitted, and relies on it (L8a).
+    pub fn is_awaited(&self, side: Side) -> bool {
+        self.consents[side] <= Some(Consent::Draining)
+    }
+
     /// Keeps what `submission` adds to what `submitter` gave before. An equal rank does not replace
     /// the evidence, and a consent never falls, so a replayed sync changes nothing.
     pub fn insert_submission(&mut self, now: Timestamp, submitter: Side, submission: &Submission) {
@@ -69,7 +89,7 @@ impl Dispute {
             self.submitted[side].as_ref().map(SignedState::get_rank).zip(self.consents[side])
         });
         let balances = Some(self.decide_state().compute_balances(refill_totals));
-        DisputeStatus { ends_at: self.ends_at, submitted, balances }
+        DisputeStatus { ends_at: self.get_end(), submitted, balances }
     }
 
     /// Whether a submission has a refill above `refill_totals`.

@@ -33,7 +33,7 @@ fn dispute_window_excludes_each_downtime() {
         fixture.ledger = Ledger::restore(create_identity(0), records);
         assert_eq!(fixture.ledger.get_next_deadline(), Some(ends_at));
         fixture.set_time(START + (end_day - 1) * DAY);
-        let status = fixture.sync(B, Vec::new()).channels.remove(0).status;
+        let status = fixture.sync(A, Vec::new()).channels.remove(0).status;
         assert!(matches!(status, LedgerStatus::Disputed(it) if it.ends_at == Some(ends_at)));
         fixture.set_time(ends_at);
         fixture.assert_payouts([DEPOSIT; 2]);
@@ -74,4 +74,23 @@ fn downtime_postpones_a_running_claim_period_whenever_the_channel_closes() {
             fixture.assert_payouts([DEPOSIT - paid_cents, DEPOSIT + paid_cents]);
         }
     }
+}
+
+#[test]
+fn extension_counts_from_the_postponed_window_and_survives_a_restart() {
+    let mut fixture = Fixture::open();
+    fixture.submit(A, &fixture.build_state(&[]), None);
+    pass_downtime(&mut fixture, [1, 61]);
+    for (sync_day, end_day) in [(70, 100), (89, 119), (110, 120)] {
+        fixture.set_time(START + sync_day * DAY);
+        fixture.sync(B, Vec::new());
+        let expected = START + (end_day * DAY - Duration::from_secs(1));
+        assert_eq!(fixture.ledger.get_next_deadline(), Some(expected));
+    }
+    let records = fixture.ledger.take_changes().into_iter().map(|(_, record)| record);
+    fixture.ledger = Ledger::restore(create_identity(0), records);
+    fixture.set_time(START + 119 * DAY);
+    assert!(matches!(fixture.get_status(), LedgerStatus::Disputed(_)));
+    fixture.set_time(START + 120 * DAY);
+    fixture.assert_payouts([DEPOSIT; 2]);
 }

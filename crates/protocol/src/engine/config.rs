@@ -67,6 +67,8 @@ pub enum Defect {
     NoResume,
     /// A relay releases a recovered lock without a fence.
     NoFence,
+    /// The ledger ends a dispute window although a party's last sync has only shown it the dispute.
+    NoWindowExtension,
     /// An offerer drops a settled lock before the upstream channel has countersigned.
     EarlyDrop,
     /// A booted payer reports an undecided payment as failed without asking the payee.

@@ -1,10 +1,10 @@
 //! Models in which syncs pass a dishonest gateway (U1 to U4).
 
 use super::Model;
-use super::steps::Fault::{Clock, DiskLoss, Forgery, Gateway, OldChannelList, Reboot};
+use super::steps::Fault::{Clock, DiskLoss, Forgery, Gateway, LostAnswer, OldChannelList, Reboot};
 use super::steps::Request::{
     Close, CloseReservation, PassDay, PassDeadline, PassSyncInterval, Pay, Refill, SendToGateway,
-    SyncLedger, SyncOnce,
+    SyncLedger, SyncOnce, SyncOnceAfterInterval,
 };
 use crate::{DEPOSIT, HOLD_DURATION, Kind, Packet, World};
 
@@ -148,6 +148,24 @@ pub(super) fn list_gateway_models() -> Vec<Model> {
             .with_script(&[SendToGateway(1)])
             .with_script(&[SyncLedger(2)])
             .with_script(&[PassSyncInterval]),
+        // The peer may close with any state at any time, and each interval allows one answered sync (L2a).
+        Model::new("single-syncs", 2, 2, &[Forgery, LostAnswer, Reboot])
+            .with_preparation(|world| {
+                world.make_dishonest(0);
+                world.pay(&[0, 1], 10);
+                world.deliver_all();
+            })
+            .with_instant_packets(|_| true)
+            .with_script(&[const { SyncOnceAfterInterval(1) }; 3])
+            .with_script(&[Close { ends: [1, 0], force: false }]),
+        // The same for an end that still exchanges signatures on its closing channel.
+        Model::new("single-syncs-draining", 3, 1, &[Forgery, LostAnswer, Reboot])
+            .with_preparation(|world| {
+                start_draining_close(world);
+                world.make_dishonest(2);
+            })
+            .with_instant_packets(|packet| !packet.involves(2))
+            .with_script(&[SyncOnceAfterInterval(1), SyncOnceAfterInterval(1)]),
         // Both ends refill through the gateway, and the payment needs the first refill.
         Model::new("gateway-refill", 2, 1, &[Gateway, Reboot, DiskLoss(&[0, 1])])
             .with_preparation(World::fund_refills)

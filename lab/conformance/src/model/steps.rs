@@ -67,6 +67,8 @@ pub(super) enum Request {
     ForgeOutcome([NodeIndex; 2], u64),
     /// The dishonest node sends the ledger this action.
     SubmitAction(NodeIndex, Box<Action>),
+    /// Lets 29 days pass, after which this node gets one request and its answer through.
+    SyncOnceAfterInterval(NodeIndex),
     /// Lets 29 days pass. Every honest node then has to sync with the ledger.
     PassSyncInterval,
 }
@@ -432,6 +434,10 @@ impl Request {
             }
             Self::PassDay => world.advance_time(DAY),
             Self::SyncOnce(node) => world.send_one_sync(node, true),
+            Self::SyncOnceAfterInterval(node) => {
+                world.advance_time(LEDGER_SYNC_INTERVAL);
+                world.send_one_sync(node, true);
+            }
             Self::PassSyncInterval => {
                 world.advance_time(LEDGER_SYNC_INTERVAL);
                 state.due_nodes =

@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshpay_conformance::{DAY, GatewayStep, LEDGER_SYNC_INTERVAL, Packet, Status, World};
 use meshpay_protocol::Amount;
 use meshpay_protocol::codec::{decode, encode};
-use meshpay_protocol::ledger::{Consent, SealedAnswer, Signed};
+use meshpay_protocol::ledger::{SealedAnswer, Signed};
 
 use crate::*;
 
@@ -137,22 +137,4 @@ fn sealed_sync_shows_a_gateway_nothing_and_restores_the_signed_view() {
         altered[index] ^= 1;
         assert_eq!(decode(&altered).ok().and_then(|it| engine.open_answer(&it, &listings)), None);
     }
-}
-
-/// A limit of the promises: the answer that shows a dispute does not restart the 30 days.
-#[test]
-fn old_state_stands_unless_a_second_sync_arrives_within_the_window() {
-    let compute_gain = |second_delay| {
-        let mut world = World::new(&Setup::build_line(2));
-        world.make_dishonest(0);
-        world.pay(&[0, 1], AMOUNT);
-        world.deliver_all();
-        world.submit_evidence(0, 1, 0, Consent::Full);
-        for delay in [29 * DAY, second_delay] {
-            world.advance_time(delay);
-            world.sync_through_gateway(1, |_| {});
-        }
-        world.compute_gain(1)
-    };
-    assert_eq!([DAY / 2, 3 * DAY].map(compute_gain), [AMOUNT as i64, 0]);
 }

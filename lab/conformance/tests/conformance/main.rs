@@ -7,6 +7,7 @@ mod clock;
 mod closes;
 mod closure_quota;
 mod dishonest;
+mod dispute_window;
 mod exhaustion;
 mod filed_commits;
 mod filings;

@@ -83,6 +83,7 @@ mod defects {
         route_over_a_private_channel_is_found: RouteOverPrivateChannel, "private-channel", Violation::FailedButPaid(_),
         dropping_an_earlier_receipt_is_found: DropEarlierReceipt, "reused-id", Violation::Livelock,
         closing_a_series_late_is_found: CloseSeriesWhenPaid, "series-after-restore", Violation::PaidTwice(_),
+        window_without_an_extension_is_found: NoWindowExtension, "single-syncs", Violation::WrongBalance { node: 1, .. },
         filing_after_a_release_is_found: FileAfterRelease, "gateway-release", Violation::WrongBalance { .. },
         receipt_before_the_ledger_fence_is_found: NoLedgerFence, "split-ledger-release", Violation::PartlyPaid(_) | Violation::WrongBalance { .. },
         receipt_before_a_forwarded_release_is_found: NoLedgerFence, "split-forwarded-release", Violation::PartlyPaid(_) | Violation::WrongBalance { .. },
