@@ -153,8 +153,7 @@ async function loadInvoice(id, query, signal) {
   } catch (error) {
     /** @type {Invoice | null} */
     const copy = JSON.parse(sessionStorage.getItem(COPY_KEY) ?? "null");
-    const isMissing = error instanceof ApiError && ["unrecorded", "not_found"].includes(error.code);
-    if (!isMissing || copy?.id !== id) {
+    if (!isMissingInvoice(error) || copy?.id !== id) {
       throw error;
     }
     return FINAL_STATUSES.includes(copy.status) ? copy : { ...copy, status: "unknown", text: null };
@@ -183,17 +182,41 @@ async function findReplacementId({ status, replacement }, signal) {
 }
 
 /**
- * Returns the payments to the static address that have the amount of `invoice` and are not older.
- * A customer may have scanned the printed code instead of the screen.
+ * Returns the payments to the static address that have the amount of `invoice`, since the first
+ * request of its sale. A customer may have scanned the printed code instead of the screen.
  * @param {Invoice} invoice
  * @param {number} time The node's time. A clock that was fast has dated earlier sales after it.
  * @param {AbortSignal} signal
  */
-async function listAddressSales({ amount_cents, created_at }, time, signal) {
-  const range = `since=${created_at}&until=${Math.max(time, created_at) + 1}`;
+async function listAddressSales(invoice, time, signal) {
+  const { amount_cents, created_at } = invoice;
+  const since = Math.min(created_at, await loadSaleStart(invoice, signal));
+  const range = `since=${since}&until=${Math.max(time, created_at) + 1}`;
   /** @type {Takings} */
-  const { latest_sales } = await callApi(`/v1/takings?${range}`, signal);
-  return latest_sales.filter((sale) => !sale.invoice_id && sale.amount_cents === amount_cents);
+  const takings = await callApi(`/v1/takings?${range}&address_sale_cents=${amount_cents}`, signal);
+  return takings.latest_sales;
+}
+
+/**
+ * Returns when the first request of the sale of `invoice` was created.
+ * @param {Invoice} invoice
+ * @param {AbortSignal} signal
+ * @returns {Promise<number>}
+ */
+async function loadSaleStart({ original, created_at }, signal) {
+  try {
+    return original ? (await callApi(`/v1/invoices/${original}`, signal)).created_at : created_at;
+  } catch (error) {
+    if (!isMissingInvoice(error)) {
+      throw error;
+    }
+    return created_at;
+  }
+}
+
+/** @param {unknown} error */
+export function isMissingInvoice(error) {
+  return error instanceof ApiError && ["unrecorded", "not_found"].includes(error.code);
 }
 
 /**
@@ -279,8 +302,8 @@ export async function followInvoice(root, signal, id, showForm) {
       return "cancelled";
     }
     /** @type {Info | null} */
-    const info = invoice.text ? await callApi("/v1/info", signal) : null;
-    const warnings = info ? listWarnings(invoice, info) : [];
+    const info = invoice.status === "paid" ? null : await callApi("/v1/info", signal);
+    const warnings = info && invoice.text ? listWarnings(invoice, info) : [];
     const isUndecided = UNDECIDED_STATUSES.includes(invoice.status);
     const advice = isUndecided ? listAdvice(invoice, await callApi("/v1/funds", signal)) : [];
     if (isUndecided) {
@@ -292,7 +315,7 @@ export async function followInvoice(root, signal, id, showForm) {
     const state = JSON.stringify([invoice.status, warnings, advice, sales]);
     if (state !== shown) {
       const code = invoice.text && (await createQrCode(invoice.text, signal));
-      const badge = info && createBadge(info.key, info.short_address, info.name);
+      const badge = code && info && createBadge(info.key, info.short_address, info.name);
       const details = [
         ...sales.map(createAddressSaleCard),
         ...createWarningCards(warnings),

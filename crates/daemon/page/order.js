@@ -2,7 +2,7 @@
 
 import { ApiError, callApi } from "./api.js";
 import { translate } from "./language.js";
-import { findImitatedPayee, findPayee, loadPayees, storeClaimedName } from "./payees.js";
+import { findPayee, loadPayees, storeClaimedName } from "./payees.js";
 
 /** How long after a payment another one to the same payee gets a warning. */
 const RECENT_PAYMENT_S = 300;
@@ -210,9 +210,9 @@ export function hasRunningRequest(order) {
 export function listWarnings(order) {
   /** @type {(Message | string)[]} */
   const warnings = [...(order.refund?.coded_warnings ?? [])];
-  const imitated = findImitatedPayee(order.target);
-  if (imitated) {
-    warnings.push(translate("order.imitation", { name: imitated.name }));
+  const { imitated_name, payee_key } = order.target;
+  if (imitated_name && !findPayee(payee_key)) {
+    warnings.push(translate("order.imitation", { name: imitated_name }));
   }
   const {
     active: [active],

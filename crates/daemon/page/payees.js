@@ -7,8 +7,6 @@ import { translate } from "./language.js";
 
 const CLAIMED_NAMES_KEY = "claimed-names";
 const MAX_CLAIMED_NAME_COUNT = 200;
-/** Characters that are displayed as nothing or as a blank. A collator compares some of them. */
-const INVISIBLE_PATTERN = /[\p{Default_Ignorable_Code_Point}\u2800]/gu;
 
 /** @type {Payee[]} */
 let payees = [];
@@ -50,19 +48,6 @@ export function storeClaimedName({ payee_key, claimed_name }) {
     const entries = [...others, [payee_key, claimed_name]].slice(-MAX_CLAIMED_NAME_COUNT);
     localStorage.setItem(CLAIMED_NAMES_KEY, JSON.stringify(entries));
   }
-}
-
-/**
- * Returns the saved payee whose name `target` claims with another key.
- * @param {Target} target
- */
-export function findImitatedPayee({ payee_key, claimed_name }) {
-  const { compare } = new Intl.Collator("en", { sensitivity: "base", ignorePunctuation: true });
-  /** @param {string} name */
-  const removeInvisible = (name) => name.replace(INVISIBLE_PATTERN, "");
-  return claimed_name && !findPayee(payee_key)
-    ? payees.find(({ name }) => compare(removeInvisible(name), removeInvisible(claimed_name)) === 0)
-    : undefined;
 }
 
 /**

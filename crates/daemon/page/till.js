@@ -1,6 +1,6 @@
 // The Receive tab: the form for a request, the static address, and what has come in.
 
-import { ApiError, callApi, watchData } from "./api.js";
+import { callApi, watchData } from "./api.js";
 import { createCodeDisclosure } from "./codes.js";
 import { createAmountInput, createButton, createForm } from "./controls.js";
 import {
@@ -13,7 +13,7 @@ import {
 } from "./dom.js";
 import { formatAmount, formatClockTime, parseAmount } from "./format.js";
 import { createEntryCache } from "./history.js";
-import { findStoredInvoiceId, followInvoice, probePeers } from "./invoice.js";
+import { findStoredInvoiceId, followInvoice, isMissingInvoice, probePeers } from "./invoice.js";
 import { translate } from "./language.js";
 import { createWarningCards } from "./messages.js";
 import { formatShortAddress } from "./payees.js";
@@ -83,7 +83,7 @@ async function isSalePaid(invoice, signal) {
       }
       id = other.replacement;
     } catch (error) {
-      if (!(error instanceof ApiError && ["not_found", "unrecorded"].includes(error.code))) {
+      if (!isMissingInvoice(error)) {
         throw error;
       }
       id = id === invoice.original ? invoice.replacement : null;

@@ -139,6 +139,7 @@ interface Payee {
 
 interface Target {
   claimed_name: string | null;
+  imitated_name: string | null;
   address: string;
   payee: string;
   payee_key: string;

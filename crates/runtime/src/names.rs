@@ -2,6 +2,7 @@
 
 use unicode_normalization::UnicodeNormalization;
 use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
+use unicode_security::skeleton;
 
 /// Removes the differences that keyboards and editors make between two spellings of one name:
 /// letter case, composition of accents, width, spacing, invisible characters, and the style of
@@ -18,4 +19,65 @@ pub fn fold_name(name: &str) -> String {
     // Upper case in between joins letters such as ß and ss.
     let folded = String::from_iter(characters.nfkc()).to_lowercase().to_uppercase().to_lowercase();
     Vec::from_iter(folded.split_whitespace()).join(" ")
+}
+
+/// Whether a reader could take one name for the other. Beyond [`fold_name`], this ignores accents, spaces,
+/// punctuation and symbols, and joins the letters that Unicode lists as confusable.
+pub(crate) fn are_confusable(first: &str, second: &str) -> bool {
+    // Capitals have look-alikes that their small letters lack, and the reverse.
+    let list_skeletons = |name: &str| {
+        [name, &String::from_iter(skeleton(name))].map(|it| compute_skeleton(&fold_name(it)))
+    };
+    let mut pairs = list_skeletons(first).into_iter().zip(list_skeletons(second));
+    fold_name(first) == fold_name(second) || pairs.any(|(a, b)| a == b && !a.is_empty())
+}
+
+fn compute_skeleton(folded_name: &str) -> String {
+    const HANGUL_FILLERS: [char; 2] = ['\u{115f}', '\u{1160}'];
+    // The capital of i looks like l.
+    let letters = skeleton(folded_name).flat_map(char::to_lowercase);
+    let letters = letters.filter(|it| it.is_alphanumeric() && !HANGUL_FILLERS.contains(it));
+    letters.map(|it| if it == 'i' { 'l' } else { it }).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_that_look_alike_are_confusable() {
+        for name in [
+            "Ali  Water",
+            "AliWater",
+            "ALI WATER",
+            "AIi Water",
+            "A1i Water",
+            "Alí Water",
+            "Ali-Water.",
+            "Ali Water ✓",
+            "Ali Water\u{3164}",
+            "Ali\u{200d} Water\u{2800}",
+            "\u{410}li W\u{430}t\u{435}r",
+            "Ａli Water",
+        ] {
+            assert!(
+                are_confusable(name, "Ali Water") && are_confusable("Ali Water", name),
+                "{name}"
+            );
+        }
+        assert!(are_confusable("💧\u{fe0f}", "💧"));
+    }
+
+    #[test]
+    fn names_that_differ_in_a_letter_or_a_digit_are_not_confusable() {
+        for [first, second] in [
+            ["Ali Water", "Ana Water"],
+            ["Stall 1", "Stall 2"],
+            ["Stall 1", "Stall 11"],
+            ["राम", "रमा"],
+            ["💧", "🍞"],
+        ] {
+            assert!(!are_confusable(first, second), "{first} and {second}");
+        }
+    }
 }

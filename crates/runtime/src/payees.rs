@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::files::{FileLock, read_optional_text, write_durably};
 use crate::model::{Payee, PayeeRequest};
+use crate::names::are_confusable;
 use crate::{Home, HomeError};
 
 const FILE_NAME: &str = "payees.toml";
@@ -28,8 +29,8 @@ pub enum PayeeError {
     /// The text is not a static address.
     #[error("invalid address: {0}")]
     InvalidAddress(TextError),
-    /// Another payee has the name, in some letter case.
-    #[error("another payee is named {0:?}; remove it, or choose another name")]
+    /// Another payee has this name, which looks like the requested one.
+    #[error("another payee is named {0:?}; remove it, or choose a name that looks different")]
     DuplicateName(String),
     /// The address book is full.
     #[error("the limit of {MAX_PAYEE_COUNT} payees is reached")]
@@ -58,6 +59,11 @@ fn parse_payee(request: &PayeeRequest) -> Result<Payee, PayeeError> {
     let contact: Contact = request.address.parse().map_err(PayeeError::InvalidAddress)?;
     let (address, key) = (contact.to_string(), contact.key);
     Ok(Payee { name, address, short_address: key.to_address(), key })
+}
+
+/// Returns a payee whose name a reader could take for `name`.
+pub(crate) fn find_confusable<'a>(payees: &'a [Payee], name: &str) -> Option<&'a Payee> {
+    payees.iter().find(|payee| payee.has_name(name) || are_confusable(&payee.name, name))
 }
 
 /// The address book of one home. The node and the commands can use it at the same time.
@@ -90,8 +96,8 @@ impl AddressBook {
         let payee = parse_payee(request)?;
         self.edit_payees(|payees| {
             payees.retain(|other| other.key != payee.key);
-            if payees.iter().any(|other| other.has_name(&payee.name)) {
-                return Err(PayeeError::DuplicateName(payee.name));
+            if let Some(other) = find_confusable(payees, &payee.name) {
+                return Err(PayeeError::DuplicateName(other.name.clone()));
             }
             if payees.len() >= MAX_PAYEE_COUNT {
                 return Err(PayeeError::LimitReached);

@@ -4,7 +4,7 @@ use serde_json::json;
 
 use crate::api::http::send_request;
 use crate::support::browser::Browser;
-use crate::support::network::Network;
+use crate::support::network::{Network, Node};
 use crate::support::process::assert_contains;
 
 #[test]
@@ -30,6 +30,24 @@ fn named_and_unnamed_codes_are_payable_and_the_name_survives_a_restart() {
         assert_eq!(payer.run_json(&["pay", &text, "1.00"])["status"], "saved");
     }
     assert_eq!(payee.run_json(&["name", "--remove"]), json!({ "name": null }));
+}
+
+#[test]
+fn name_that_looks_like_a_saved_one_is_reported_and_cannot_be_saved() {
+    let network = Network::start_line(3);
+    let [payer, payee, imitator] = &network.nodes[..] else { panic!("expected three nodes") };
+    let decode = |node: &Node| {
+        let body = json!({ "text": node.get_address() }).to_string();
+        send_request(payer, "POST", "/v1/decode", &body).parse_json()["imitated_name"].take()
+    };
+    payee.run_json(&["name", "Ali Water"]);
+    payer.run_json(&["payee", "add", "Ali Water", &payee.get_address()]);
+    for name in ["Ali  Water", "AIi Water", "Ali Water ✓", "\u{410}li Water"] {
+        imitator.run_json(&["name", name]);
+        let exit = payer.run(&["payee", "add", name, &imitator.get_address()]);
+        exit.expect_error(1, "another payee is named \"Ali Water\"");
+        assert_eq!([decode(payee), decode(imitator)], [json!(null), json!("Ali Water")]);
+    }
 }
 
 #[tokio::test]

@@ -13,7 +13,7 @@ use crate::PayeeError;
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 #[serde(deny_unknown_fields)]
 pub struct PayeeRequest {
-    /// 1 to 40 characters. No other payee may have it, in any letter case.
+    /// 1 to 40 characters. No other payee may have a name that looks alike.
     pub name: String,
     /// The payee's address (`mpa1...`).
     pub address: String,

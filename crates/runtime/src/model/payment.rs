@@ -353,6 +353,9 @@ pub struct Target {
     /// The name in the text. Anyone can claim any name: show it as unverified, unless `payee_key` is saved.
     #[serde(default)]
     pub claimed_name: Option<String>,
+    /// The name of a saved payee that looks like `claimed_name`, unless `payee_key` is saved.
+    #[serde(default)]
+    pub imitated_name: Option<String>,
     /// The payee's address (`mpa1...`).
     pub address: String,
     /// Null for an address.
@@ -375,6 +378,7 @@ impl From<text::Target> for Target {
             payee: contact.key.to_address(),
             payee_key: contact.key,
             claimed_name: None,
+            imitated_name: None,
             address: contact.to_string(),
             amount_cents: invoice.as_ref().map(|invoice| invoice.amount.0),
             expires_at: invoice.as_ref().map(|invoice| invoice.expires_at.0),

@@ -17,6 +17,9 @@ pub struct TakingsQuery {
     /// The end of the span, which it excludes.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub until: Option<u64>,
+    /// Limits `latest_sales` to the payments of this amount that went to the address, and not to an invoice.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub address_sale_cents: Option<u64>,
 }
 
 /// The sales of this node and its refunds in a span of time. A refund to this node is no sale.

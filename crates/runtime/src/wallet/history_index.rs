@@ -32,6 +32,7 @@ pub(super) struct IndexedPayment {
     pub amount_cents: u64,
     pub is_received: bool,
     pub is_refund: bool,
+    pub has_invoice: bool,
 }
 
 impl IndexedPayment {
@@ -179,7 +180,14 @@ impl HistoryIndex {
         let is_refund = self.match_refund(sequence, terms) || is_first_with_token;
         let (time, amount_cents) = (time.0, terms.amount.0);
         let payments = &mut self.intervals.get_mut(&start).expect("inserted above").payments;
-        payments.push(IndexedPayment { sequence, time, amount_cents, is_received, is_refund });
+        payments.push(IndexedPayment {
+            sequence,
+            time,
+            amount_cents,
+            is_received,
+            is_refund,
+            has_invoice: terms.invoice_id.is_some(),
+        });
         let location = (start, payments.len() - 1);
         if !self.refund_of.contains_key(&sequence) {
             let original = (terms.payment_id, terms.blinding.is_none());

@@ -8,6 +8,7 @@ use tokio::sync::Mutex;
 use super::{Answer, Wallet};
 use crate::PayeeError;
 use crate::model::{ErrorBody, ErrorCode, Payee, PayeeRequest};
+use crate::payees::find_confusable;
 
 /// Each queue runs one blocking task at a time, which leaves a thread for commits. Reads have their
 /// own, because an edit may wait for another process.
@@ -25,6 +26,17 @@ impl Wallet {
             Ok(book.list_payees().map_err(PayeeError::from)?)
         })
         .await
+    }
+
+    /// Returns the saved name that `claimed_name` looks like, unless `key` is saved. An unreadable book has no names.
+    pub(super) async fn find_imitated_name(
+        &self,
+        key: NodeKey,
+        claimed_name: &str,
+    ) -> Option<String> {
+        let payees =
+            self.list_payees().await.ok().filter(|it| it.iter().all(|it| it.key != key))?;
+        find_confusable(&payees, claimed_name).map(|payee| payee.name.clone())
     }
 
     /// Saves an address under a name, or renames the payee with the same key.

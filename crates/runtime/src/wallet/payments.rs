@@ -89,6 +89,9 @@ impl Wallet {
             Target::from(request.text.parse::<text::Target>().map_err(ApiError::from)?);
         let (name, _) = text::split_name(&request.text).map_err(ApiError::from)?;
         target.claimed_name = name.map(|name| name.as_str().to_owned());
+        if let Some(name) = &target.claimed_name {
+            target.imitated_name = self.find_imitated_name(target.payee_key, name).await;
+        }
         if target.amount_cents.is_some() {
             let request = Request::FindInvoicePayment { invoice: request.text };
             target.payment =

@@ -2,7 +2,7 @@
 
 use meshpay_node::api::{self, Request, Response};
 
-use super::history_index::HistoryIndex;
+use super::history_index::{HistoryIndex, IndexedPayment};
 use super::{Answer, Wallet, call_node};
 use crate::model::{Message, Takings, TakingsInterval, TakingsQuery, Text};
 
@@ -91,7 +91,11 @@ impl Wallet {
             takings.coded_warnings.push(Text::TakingsOmitRefunds { refund_cents }.into());
         }
         takings.warnings = Message::list_texts(&takings.coded_warnings);
-        let sales = index.iter_payments(times).filter(|it| it.is_sale()).map(|it| it.sequence);
+        let is_selected = |payment: &&IndexedPayment| {
+            let is_address_sale = |cents| !payment.has_invoice && payment.amount_cents == cents;
+            payment.is_sale() && query.address_sale_cents.is_none_or(is_address_sale)
+        };
+        let sales = index.iter_payments(times).filter(is_selected).map(|it| it.sequence);
         for sequence in Vec::from_iter(sales.rev().take(Takings::LATEST_SALE_COUNT)) {
             let request = Request::ListHistory { before: Some(sequence + 1), limit: 1 };
             let entries = call_node!(self, request, Response::History);

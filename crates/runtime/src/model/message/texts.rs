@@ -131,7 +131,7 @@ define_texts! {
     ErrorMemoTooLong { character_count: u64 } =>
         "The description is too long. Shorten it to {character_count} characters.",
     ErrorAlreadyPaid => "This wallet has paid this invoice, or is paying it. Do not pay it again.",
-    ErrorDuplicateName => "Another payee has this name. Choose another one.",
+    ErrorDuplicateName => "Another payee has this name, or one that looks alike. Choose another one.",
     ErrorInvalidName =>
         "This name is empty, too long or has special characters. Choose a shorter, plain one.",
     ErrorNotRefundable =>
