@@ -24,3 +24,5 @@ the restarted node. A key only in the page's memory needs a new link after each 
 fragment, or sign with the stored key once the node is back (`tests/wallet/known_issues/page.rs`). No script of ours runs then, and a
 browser authenticates an origin only by a trusted TLS certificate, which a node lacks. A random `*.localhost` name for each process would
 break the page at every restart. For the same reason a kept connection can relay the page's own requests and alter the answers' bodies.
+
+**Later.** The owner's page now has [a new origin in each process](page-of-a-port-successor.md).

@@ -153,18 +153,22 @@ pub(super) async fn show_node(context: &Context) -> anyhow::Result<Outcome> {
 
 pub(super) async fn show_page_link(context: &Context, args: LinkArgs) -> anyhow::Result<Outcome> {
     let home = context.home.locate_home()?;
-    let (fragment, permission) = match args.till {
-        None => (format!("token={}", home.read_token()?), "spend your money"),
+    let client = context.create_client(Duration::ZERO)?;
+    let (address, fragment, permission) = match args.till {
+        None => {
+            let (address, token) = client.locate_page().await?;
+            (address, format!("token={token}"), "spend your money, until the node stops")
+        }
         Some(name) => {
             let tokens = TokenFile::new(&home).list_tokens()?;
             let token = tokens.iter().find(|it| it.name == name && it.scope == TokenScope::Till);
             let token = token.with_context(|| {
                 format!("no till has the token {name:?}: run `meshpay token create --scope till`")
             })?;
-            (format!("token={}&scope=till", token.format_secret()), "sell, but not spend")
+            let fragment = format!("token={}&scope=till", token.format_secret());
+            (client.verify_address().await?, fragment, "sell, but not spend")
         }
     };
-    let address = context.create_client(Duration::ZERO)?.verify_address().await?;
     // A browser sends no fragment, so the token is in no request line.
     let url = format!("http://{address}/#{fragment}");
     context

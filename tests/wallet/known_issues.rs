@@ -7,7 +7,6 @@ mod invoices;
 mod ledger_clock;
 mod lost_records;
 mod old_ledger;
-mod page;
 mod parts;
 mod takings;
 mod upgrades;

@@ -4,6 +4,7 @@ import { showBalance } from "./balance.js";
 import { showChannels } from "./channels.js";
 import { showHistory } from "./history.js";
 import { translate, translateDocument } from "./language.js";
+import { followNode, importState } from "./origin.js";
 import { showPay } from "./pay.js";
 import { loadPayees } from "./payees.js";
 import { showPreparation } from "./prepare.js";
@@ -43,6 +44,12 @@ function showCurrentTab(isReload) {
   });
 }
 
-translateDocument();
-addEventListener("hashchange", () => showCurrentTab(false));
-showCurrentTab(true);
+if (await importState()) {
+  // The language is chosen when the scripts load.
+  location.reload();
+} else {
+  translateDocument();
+  addEventListener("hashchange", () => showCurrentTab(false));
+  showCurrentTab(true);
+  followNode();
+}

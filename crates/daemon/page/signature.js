@@ -52,14 +52,21 @@ async function accessKeyStore(createRequest) {
   return waitForRequest(createRequest(store)).finally(() => database.close());
 }
 
+/** @param {string} secret */
+export function importKey(secret) {
+  const algorithm = { name: "HMAC", hash: "SHA-256" };
+  return crypto.subtle.importKey("raw", encodeText(secret), algorithm, false, ["sign"]);
+}
+
 /** @param {string} token */
 async function importToken(token) {
-  const algorithm = { name: "HMAC", hash: "SHA-256" };
-  const key = await crypto.subtle.importKey("raw", encodeText(token), algorithm, false, ["sign"]);
+  const key = await importKey(token);
   await accessKeyStore((store) => store.put(key, TOKEN_KEY));
-  // Another server on this port could read a token that release 0.3 left there.
-  localStorage.removeItem(TOKEN_KEY);
   return key;
+}
+
+export function deleteToken() {
+  return accessKeyStore((store) => store.delete(TOKEN_KEY));
 }
 
 /** Returns whether the link was a till's. That only hides what the node would refuse. */
@@ -85,7 +92,7 @@ export function adoptToken() {
  * @param {CryptoKey} key
  * @param {string[]} lines
  */
-async function computeMac(key, lines) {
+export async function computeMac(key, lines) {
   return encodeHex(await crypto.subtle.sign("HMAC", key, encodeText(lines.join("\n"))));
 }
 

@@ -6,9 +6,11 @@ mod connections;
 mod handlers;
 mod listener;
 mod page;
+mod page_origin;
 mod routes;
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -30,6 +32,8 @@ pub(crate) use self::access::Authenticator;
 use self::access::Caller;
 use self::connections::{Authentication, Privilege};
 pub(crate) use self::listener::bind_api;
+use self::page_origin::PageOrigin;
+pub(crate) use self::page_origin::bind_page;
 use crate::signature::{NONCE_HEADER, PROOF_HEADER};
 
 const MAX_BODY_BYTES: usize = 8 << 10;
@@ -47,19 +51,39 @@ const SCAN_PATH: &str = "/v1/scans";
 /// that does not read its response.
 const IO_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Serves the API until the future is dropped, which closes every connection.
+/// Serves the API, and the owner's page at `page_address`, until the future is dropped, which closes every
+/// connection. Each listener has its own `limits`.
 pub(crate) async fn serve_api(
     listener: TcpListener,
+    (page_listener, page_address): (TcpListener, SocketAddr),
     wallet: Wallet,
     authenticator: Authenticator,
     limits: ApiLimits,
 ) -> Infallible {
-    let router = build_router(wallet, authenticator, limits);
-    connections::serve_connections(listener, router, limits.max_connection_count.get() as usize)
-        .await
+    let origin = PageOrigin::new(&authenticator.signer, page_address);
+    let page_authenticator =
+        Authenticator { signer: origin.signer.clone(), ..authenticator.clone() };
+    let serve = |listener, authenticator| {
+        let router = build_router(wallet.clone(), authenticator, limits, &origin);
+        connections::serve_connections(listener, router, limits.max_connection_count.get() as usize)
+    };
+    let serve_page = async {
+        origin.demand.notified().await;
+        serve(page_listener, page_authenticator).await
+    };
+    tokio::select! {
+        never = serve(listener, authenticator) => never,
+        never = serve_page => never,
+    }
 }
 
-fn build_router(wallet: Wallet, authenticator: Authenticator, limits: ApiLimits) -> Router {
+fn build_router(
+    wallet: Wallet,
+    authenticator: Authenticator,
+    limits: ApiLimits,
+    origin: &PageOrigin,
+) -> Router {
+    let key_route = origin.build_key_route(authenticator.signer.address);
     let admission = Arc::new(Admission {
         authenticator,
         max_requests_per_s: limits.max_requests_per_s.get(),
@@ -67,10 +91,12 @@ fn build_router(wallet: Wallet, authenticator: Authenticator, limits: ApiLimits)
         scoped_bucket: Mutex::default(),
     });
     routes::build_routes()
+        .merge(key_route)
         // `admit_request` limits the body.
         .layer(axum::extract::DefaultBodyLimit::disable())
         .route_layer(middleware::from_fn_with_state(admission, admit_request))
-        .merge(page::build_routes())
+        .merge(page::build_routes(origin.api_address.port()))
+        .merge(origin.build_location_route())
         .with_state(wallet)
         .layer(middleware::map_response(finish_response))
         .layer(middleware::from_fn_with_state(Arc::default(), connections::throttle_request))

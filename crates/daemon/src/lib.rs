@@ -3,6 +3,7 @@
 
 mod api;
 mod client;
+mod page_key;
 mod process;
 mod signature;
 

@@ -94,10 +94,16 @@ async fn serve_node(
     let wrap_error =
         |cause| RunError::Bind { key: "api_listen", address: config.api_listen, cause };
     let (listener, address) = api::bind_api(home, config.api_listen).await.map_err(wrap_error)?;
+    let page_listener = api::bind_page().await.map_err(wrap_error)?;
     let signer = Signer { token, address, nonce: create_nonce() };
     let authenticator = api::Authenticator { signer, token_file: TokenFile::new(home) };
-    let server =
-        tokio::spawn(api::serve_api(listener, wallet.clone(), authenticator, config.api_limits));
+    let server = tokio::spawn(api::serve_api(
+        listener,
+        page_listener,
+        wallet.clone(),
+        authenticator,
+        config.api_limits,
+    ));
     let announce = || {
         home.write_api_address(address)?;
         tracing::info!(%node, api = %address, "node started");

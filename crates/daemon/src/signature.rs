@@ -61,20 +61,21 @@ impl Signer {
     }
 
     pub fn compute_proof(&self, signature: &Signature) -> String {
-        self.compute_mac(&["response", &signature.mac])
+        compute_mac(&self.token, &["response", &signature.mac])
     }
 
     fn compute_request_mac(&self, method: &Method, target: &str, signature: &Signature) -> String {
         let (address, Signature { salt, body_digest, .. }) = (self.address.to_string(), signature);
         let method = method.as_str();
-        self.compute_mac(&["request", &address, &self.nonce, method, target, salt, body_digest])
+        let lines = ["request", &address, &self.nonce, method, target, salt, body_digest];
+        compute_mac(&self.token, &lines)
     }
+}
 
-    fn compute_mac(&self, lines: &[&str]) -> String {
-        let hmac = Hmac::<Sha256>::new_from_slice(self.token.as_bytes())
-            .expect("HMAC takes a key of any length");
-        hex::encode(hmac.chain_update(lines.join("\n")).finalize().into_bytes())
-    }
+pub(crate) fn compute_mac(key: &str, lines: &[&str]) -> String {
+    let hmac =
+        Hmac::<Sha256>::new_from_slice(key.as_bytes()).expect("HMAC takes a key of any length");
+    hex::encode(hmac.chain_update(lines.join("\n")).finalize().into_bytes())
 }
 
 pub(crate) fn create_nonce() -> String {

@@ -7,13 +7,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 
+use sha2::{Digest, Sha256};
+
 use crate::api::http::{open_connection, send_request};
 use crate::support::browser::Browser;
-use crate::support::network::{Node, draw_loopback_address, start_single_node};
-use crate::support::process::wait_until;
+use crate::support::network::{Node, draw_loopback_address, get_text, start_single_node};
+use crate::support::process::{assert_contains, wait_until};
 
 /// Records the head of each request, and gives all the same response.
-pub struct Successor {
+struct Successor {
     address: SocketAddr,
     heads: Arc<Mutex<Vec<String>>>,
     is_stopped: Arc<AtomicBool>,
@@ -21,14 +23,13 @@ pub struct Successor {
 }
 
 impl Successor {
-    /// Kills `node`, and serves `body` on its port.
-    pub fn replace_node(node: &mut Node, content_type: &str, body: &str) -> Self {
+    /// Kills `node`, and serves `body` at its `address`.
+    fn replace_node(node: &mut Node, address: SocketAddr, content_type: &str, body: &str) -> Self {
         let response = format!("HTTP/1.0 200 OK\r\nContent-Type: {content_type}\r\n\r\n{body}");
-        Self::serve_response(node, response)
+        Self::serve_response(node, address, response)
     }
 
-    fn serve_response(node: &mut Node, response: String) -> Self {
-        let address = node.home.find_api_address().unwrap().unwrap();
+    fn serve_response(node: &mut Node, address: SocketAddr, response: String) -> Self {
         node.kill();
         let listener = TcpListener::bind(address).unwrap();
         let (heads, is_stopped) = <(Arc<Mutex<Vec<String>>>, Arc<AtomicBool>)>::default();
@@ -73,7 +74,7 @@ impl Successor {
         }
     }
 
-    pub fn restart_node(self, node: &mut Node) {
+    fn restart_node(self, node: &mut Node) {
         self.is_stopped.store(true, Ordering::SeqCst);
         TcpStream::connect(self.address).ok();
         self.thread.join().unwrap();
@@ -88,10 +89,109 @@ pub fn start_isolated_node() -> (Node, tempfile::TempDir) {
     start_single_node(|it| it.api_listen.set_ip(draw_loopback_address().into()))
 }
 
+fn get_api_address(node: &Node) -> SocketAddr {
+    node.home.find_api_address().unwrap().unwrap()
+}
+
+async fn get_page_address(browser: &Browser) -> SocketAddr {
+    browser.client.current_url().await.unwrap().authority().parse().unwrap()
+}
+
+/// Returns the address and the token in the owner's link.
+fn get_page_link(node: &Node) -> (SocketAddr, String) {
+    let url = get_text(&node.run_json(&["wallet"])["url"]);
+    let (address, token) = url.strip_prefix("http://").unwrap().split_once("/#token=").unwrap();
+    (address.parse().unwrap(), token.to_owned())
+}
+
+fn fetch_status(address: SocketAddr, path: &str, token: &str) -> u16 {
+    let (mut stream, mut status) = (TcpStream::connect(address).unwrap(), [0; 12]);
+    write!(stream, "GET {path} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {token}\r\n\r\n")
+        .unwrap();
+    stream.read_exact(&mut status).unwrap();
+    str::from_utf8(&status[9..]).unwrap().parse().unwrap()
+}
+
+#[test]
+fn link_of_the_owners_page_is_valid_only_at_its_address_and_ends_with_the_process() {
+    let (mut node, _directory) = start_isolated_node();
+    let (old_address, old_token) = get_page_link(&node);
+    assert_eq!(fetch_status(old_address, "/page/key", &old_token), 200);
+    assert_eq!(fetch_status(get_api_address(&node), "/v1/info", &old_token), 401);
+    let owner_token = node.home.read_token().unwrap();
+    assert_eq!(fetch_status(get_api_address(&node), "/page/key", &owner_token), 403);
+    node.kill();
+    node.start();
+    let (address, token) = get_page_link(&node);
+    assert_ne!(address, old_address);
+    assert_eq!([&token, &old_token].map(|it| fetch_status(address, "/v1/info", it)), [200, 401]);
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn page_that_a_successor_has_served_cannot_call_the_restarted_node() {
+    let (mut node, _directory) = start_isolated_node();
+    let browser = Browser::open_wallet(&node).await;
+    let address = get_page_address(&browser).await;
+    let successor =
+        Successor::replace_node(&mut node, address, "text/html", "<main><p>Other</p></main>");
+    browser.client.refresh().await.unwrap();
+    browser.wait_for_text("Other").await;
+    successor.restart_node(&mut node);
+    // The successor's script signs with each key that its origin has stored, and its server sends the request.
+    let script = "return new Promise((resolve) => indexedDB.open('wallet').onsuccess = (opened) =>
+        opened.target.result.transaction('keys').objectStore('keys').getAll().onsuccess = (read) =>
+            resolve(Promise.all(read.target.result.filter((key) => key instanceof CryptoKey).map(async (key) =>
+                [...new Uint8Array(await crypto.subtle.sign('HMAC', key, new TextEncoder().encode(arguments[0])))]
+                    .map((byte) => byte.toString(16).padStart(2, '0')).join('')))))";
+    for address in [get_api_address(&node), get_page_link(&node).0] {
+        let send = |authorization: &str| {
+            let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
+            write!(stream, "GET /v1/info HTTP/1.0\r\nAuthorization: {authorization}\r\n\r\n")
+                .unwrap();
+            stream.read_to_string(&mut response).unwrap();
+            response
+        };
+        let refusal = send("none");
+        let nonce = refusal.lines().find_map(|it| it.strip_prefix("meshpay-nonce: ")).unwrap();
+        let digest = String::from_iter(Sha256::digest([]).iter().map(|byte| format!("{byte:02x}")));
+        let message = format!("request\n{address}\n{nonce}\nGET\n/v1/info\nsalt\n{digest}");
+        let macs = browser.client.execute(script, vec![message.into()]).await.unwrap();
+        assert_eq!(macs.as_array().unwrap().len(), 1);
+        let response = send(&format!("Meshpay salt.{digest}.{}", get_text(&macs[0])));
+        assert_contains(&response, "401 Unauthorized");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn page_takes_no_state_from_a_link_whose_token_the_node_refuses() {
+    let (node, _directory) = start_isolated_node();
+    let state = r#"{"local":{},"session":{"planted":"1"},"fragment":"%23pay"}"#;
+    let link = format!("http://{}/#token=forged&state={state}", get_page_link(&node).0);
+    let browser = Browser::open_link(&link, &[]).await;
+    browser.wait_for_text("Open the link").await;
+    let planted = browser.client.execute("return sessionStorage.getItem('planted')", vec![]).await;
+    assert!(planted.unwrap().is_null());
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn page_at_the_address_of_the_api_deletes_the_owners_token() {
+    let (node, _directory) = start_isolated_node();
+    let token = node.home.read_token().unwrap();
+    let browser =
+        Browser::open_link(&format!("http://{}/#token={token}", get_api_address(&node)), &[]).await;
+    browser.wait_for_text("Open the link").await;
+    browser.client.refresh().await.unwrap();
+    browser.wait_for_text("Open the link").await;
+}
+
 #[test]
 fn commands_give_a_successor_no_credential_and_reject_its_answers() {
     let (mut node, _directory) = start_isolated_node();
-    let successor = Successor::replace_node(&mut node, "application/json", "[]");
+    let address = get_api_address(&node);
+    let successor = Successor::replace_node(&mut node, address, "application/json", "[]");
     // With the lock held, the stale address looks current.
     let home = File::open(node.home.get_directory().join("home.lock")).unwrap();
     home.lock().unwrap();
@@ -113,12 +213,15 @@ async fn page_gives_a_successor_no_credential_and_rejects_its_answers() {
     let mut invoice =
         send_request(&node, "GET", "/v1/invoices", "").parse_json()["invoices"][0].take();
     (invoice["status"], invoice["text"]) = ("paid".into(), ().into());
-    let successor = Successor::replace_node(&mut node, "application/json", &invoice.to_string());
+    let address = get_page_address(&browser).await;
+    let successor =
+        Successor::replace_node(&mut node, address, "application/json", &invoice.to_string());
     wait_until("the page polls the successor", || {
         successor.list_authorized_heads().iter().any(|head| head.contains("/v1/invoices/"))
     });
     browser.wait_for_text("The node does not answer").await;
     successor.check_recorded_credentials(&mut node);
+    browser.wait_for_node(&node).await;
     browser.wait_for_text("Checking…").await;
 
     let script = "return JSON.stringify([localStorage, sessionStorage, location.href])";
@@ -131,7 +234,9 @@ async fn page_gives_a_successor_no_credential_and_rejects_its_answers() {
 #[test]
 fn command_advises_a_restart_of_a_node_that_takes_no_signed_requests() {
     let (mut node, _directory) = start_isolated_node();
-    let _server = Successor::serve_response(&mut node, "HTTP/1.0 401 Unauthorized\r\n\r\n".into());
+    let address = get_api_address(&node);
+    let _server =
+        Successor::serve_response(&mut node, address, "HTTP/1.0 401 Unauthorized\r\n\r\n".into());
     // A node of that release locks the directory, and has no lock file.
     std::fs::remove_file(node.home.get_directory().join("home.lock")).unwrap();
     let lock = File::open(node.home.get_directory()).unwrap();

@@ -149,5 +149,6 @@ async fn page_explains_errors_failures_and_locked_funds() {
     browser.wait_for_text("The node does not answer").await;
     limit_file_size(&network.nodes[1], None);
     network.nodes[0].start();
+    browser.wait_for_node(&network.nodes[0]).await;
     browser.find_element("//p[@class='amount'][.='100.00'][not(//*[.='Locked funds'])]").await;
 }

@@ -116,6 +116,7 @@ async fn page_follows_its_node_through_a_pause_and_a_restart() {
     browser.click_label("History").await;
     browser.wait_for_text("The node does not answer").await;
     vendor.start();
+    browser.wait_for_node(vendor).await;
     browser.wait_for_text("Channel deposit").await;
     network.wait_until_idle();
     network.nodes[0].run_json(&["pay", &address, "1.25"]);

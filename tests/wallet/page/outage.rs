@@ -181,6 +181,7 @@ async fn restarted_till_says_what_it_waits_for_and_finishes_its_sale() {
     vendor.request_payment("3").await;
     network.nodes[1..].iter_mut().for_each(Node::kill);
     network.nodes[2].start();
+    vendor.wait_for_node(&network.nodes[2]).await;
     vendor.wait_for_text("Checking").await;
     vendor.capture_view("till-checking").await;
     vendor.click_label("Show a new code for this sale").await;

@@ -153,6 +153,7 @@ async fn till_lists_an_undecided_sale_whose_new_code_was_cancelled() {
     network.nodes[1].kill();
     network.nodes[2].kill();
     network.nodes[2].start();
+    vendor.wait_for_node(&network.nodes[2]).await;
     vendor.click_label("Show a new code for this sale").await;
     vendor.wait_for_text("Waiting for the payment").await;
     // A script taps, since a warning with the peer's silence draws the button again.

@@ -115,6 +115,7 @@ async fn confirmation_shows_an_outage_and_is_clean_after_it() {
     resident.click_label("Pay now").await;
     resident.wait_for_text("Nothing was sent").await;
     network.nodes[0].start();
+    resident.wait_for_node(&network.nodes[0]).await;
     resident.wait_for_row("Total", "2.02").await;
     resident.find_element("//body[not(contains(., 'does not answer'))]").await;
 }
@@ -128,6 +129,7 @@ async fn undecided_sale_names_the_kiosk_that_it_waits_for() {
     vendor.request_payment("3").await;
     network.nodes[1..].iter_mut().for_each(Node::kill);
     network.nodes[2].start();
+    vendor.wait_for_node(&network.nodes[2]).await;
     vendor.wait_for_text("Checking").await;
     let view = vendor.read_view().await;
     let number = u64::from_str_radix(kiosk.as_str().unwrap(), 16).unwrap() % 1_000_000;

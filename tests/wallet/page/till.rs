@@ -69,3 +69,24 @@ async fn request_omits_an_earlier_payment_that_a_fast_clock_has_dated_later() {
     let view = till.read_view().await;
     assert!(!view.contains("to your address"), "{view}");
 }
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn payment_to_the_address_stays_beside_its_sale_after_other_sales_a_crash_and_a_new_code() {
+    let mut network = Network::start_line(2);
+    let till = Browser::open_wallet(&network.nodes[1]).await;
+    till.request_payment("6.66").await;
+    let address = network.nodes[1].get_address();
+    for amount in ["6.66"].into_iter().chain(["0.01"; 6]) {
+        network.nodes[0].run_json(&["pay", &address, amount]);
+    }
+    network.nodes[1].kill();
+    // The new code is of a later second than the payment.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    network.nodes[1].start();
+    till.wait_for_node(&network.nodes[1]).await;
+    let warning = "//*[contains(text(), 'paid 6.66 to your address')]";
+    till.find_element(&format!("//main[.//*[contains(@class, 'verdict failure')]]{warning}")).await;
+    till.click_label("Show a new code for this sale").await;
+    till.find_element(&format!("//main[.//img[@class='qr-code']]{warning}")).await;
+}

@@ -150,6 +150,7 @@ async fn warning_follows_a_running_payment_and_a_refusal_names_its_payment() {
     let script = "return navigator.locks.request('spending', () => null)";
     browser.client.execute(script, vec![]).await.unwrap();
     network.nodes[0].start();
+    browser.wait_for_node(&network.nodes[0]).await;
     browser.click_label("Pay").await;
     browser.wait_for_text("Your payment of 1.00 to Ben at").await;
 }

@@ -6,7 +6,7 @@ use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fantoccini::actions::{InputSource, MOUSE_BUTTON_LEFT, PointerAction, TouchActions};
 use fantoccini::elements::Element;
@@ -40,6 +40,19 @@ impl Browser {
         let browser = Self::open_link(&get_text(&node.run_json(&["wallet"])["url"]), &[]).await;
         browser.wait_for_text("You can pay anyone now").await;
         browser
+    }
+
+    /// Waits until the owner's page has followed the restarted `node` to its new address.
+    pub async fn wait_for_node(&self, node: &Node) {
+        let link = get_text(&node.run_json(&["wallet"])["url"]);
+        let (origin, _) = link.split_once("/#").unwrap();
+        let script =
+            "return location.origin === arguments[0] && !!document.querySelector('#screen div')";
+        let deadline = Instant::now() + TIMEOUT;
+        while self.client.execute(script, vec![json!(origin)]).await.ok() != Some(json!(true)) {
+            assert!(Instant::now() < deadline, "the page has not followed the node to {origin}");
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
     }
 
     /// Starts Chromium with the further command-line `options`, and opens `url`.
@@ -165,7 +178,8 @@ impl Browser {
     /// Checks that the view fits the screen and loaded nothing from elsewhere. Returns its picture.
     pub async fn capture_view(&self, name: &str) -> Vec<u8> {
         let script = "return [document.documentElement.scrollWidth, performance.getEntriesByType(
-            'resource').map(it => it.name).filter(name => !name.startsWith(location.origin))]";
+            'resource').map(it => new URL(it.name)).filter(url => url.origin !== location.origin
+            && !(url.hostname.startsWith('127.') && url.pathname === '/page/location'))]";
         assert_eq!(self.client.execute(script, vec![]).await.unwrap(), json!([SCREEN_WIDTH, []]));
         let picture = self.client.screenshot().await.unwrap();
         if let Some(directory) = std::env::var_os("MESHPAY_SCREENSHOTS") {

@@ -68,6 +68,7 @@ impl Caller {
 }
 
 /// The tokens that the node accepts.
+#[derive(Clone)]
 pub(crate) struct Authenticator {
     /// It has the owner's token.
     pub signer: Signer,

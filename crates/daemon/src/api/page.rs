@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use axum::Router;
-use axum::http::header;
+use axum::http::{HeaderName, HeaderValue, header};
 use axum::routing::get;
 use meshpay_runtime::model::Message;
 
-const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
-    img-src data:; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+const OPENER_POLICY: HeaderName = HeaderName::from_static("cross-origin-opener-policy");
 const JSON: &str = "application/json";
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
@@ -39,6 +38,7 @@ const FILES: &[(&str, &str, &str)] = &[
     include_script!("main.js"),
     include_script!("messages.js"),
     include_script!("order.js"),
+    include_script!("origin.js"),
     include_script!("pay.js"),
     include_script!("payees.js"),
     include_script!("payment.js"),
@@ -70,7 +70,14 @@ static ENGLISH_CATALOG: LazyLock<String> = LazyLock::new(|| {
     serde_json::to_string(&catalog).expect("the catalog has only string keys")
 });
 
-pub(super) fn build_routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
+/// The page may connect to `api_port`, where it finds a restarted node.
+pub(super) fn build_routes<S: Clone + Send + Sync + 'static>(api_port: u16) -> Router<S> {
+    // A policy cannot name an IPv6 address.
+    let policy = format!(
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src data:; base-uri 'none'; \
+        connect-src 'self' http://*:{api_port}; form-action 'none'; frame-ancestors 'none'"
+    );
+    let policy = HeaderValue::try_from(policy).expect("the policy is visible ASCII");
     let serve_json = |json: &'static LazyLock<String>| {
         get(async move || ([(header::CONTENT_TYPE, JSON)], json.as_str()))
     };
@@ -79,9 +86,11 @@ pub(super) fn build_routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
         .route("/locales/en.json", serve_json(&ENGLISH_CATALOG));
     FILES.iter().fold(router, |router, &(path, content_type, content)| {
         let headers = [
-            (header::CONTENT_TYPE, content_type),
-            (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
-            (header::REFERRER_POLICY, "no-referrer"),
+            (header::CONTENT_TYPE, HeaderValue::from_static(content_type)),
+            (header::CONTENT_SECURITY_POLICY, policy.clone()),
+            (header::REFERRER_POLICY, HeaderValue::from_static("no-referrer")),
+            // An opener could later get this origin, and with it the page's memory.
+            (OPENER_POLICY, HeaderValue::from_static("same-origin")),
         ];
         router.route(path, get(async move || (headers, content)))
     })

@@ -1,0 +1,83 @@
+// The owner's page follows a restarted node to its new address (`src/page_key.rs`). Another user can serve
+// scripts at the old one, so nothing that is stored there may be valid at the new one.
+
+import { sleep } from "./api.js";
+import {
+  adoptToken,
+  computeMac,
+  createRandomId,
+  deleteToken,
+  fetchFromNode,
+  importKey,
+  isTill,
+} from "./signature.js";
+
+const KEY_PATH = "/page/key";
+const STATE_PARAMETER = "state";
+
+/** @typedef {{ key: CryptoKey, apiAddress: string }} PageKey */
+
+/** Returns the answer to a request for the page's key, or null if the node gives none. */
+function requestKey() {
+  return fetchFromNode(KEY_PATH, { method: "GET", body: undefined, signal: null }).catch(
+    () => null,
+  );
+}
+
+/**
+ * Stores the state that the page at the previous address has put in the link, and returns whether
+ * there was any. The state can repeat a payment, so the node must first accept the link's token.
+ */
+export async function importState() {
+  const parameters = new URLSearchParams(location.hash.slice(1));
+  const state = parameters.get(STATE_PARAMETER);
+  if (!state || !parameters.get("token")) {
+    return false;
+  }
+  adoptToken();
+  if ((await requestKey())?.ok) {
+    const { local, session, fragment } = JSON.parse(state);
+    Object.assign(localStorage, local, { ...localStorage });
+    Object.assign(sessionStorage, session);
+    history.replaceState(null, "", fragment);
+  }
+  return true;
+}
+
+/**
+ * Leaves for the page of another process of the node, if one has proved itself.
+ * @param {PageKey} pageKey
+ */
+async function moveToNode({ key, apiAddress }) {
+  const challenge = createRandomId();
+  const response = await fetch(`http://${apiAddress}/page/location?challenge=${challenge}`);
+  const { address, nonce, proof } = await response.json();
+  const isProven = proof === (await computeMac(key, ["location", address, nonce, challenge]));
+  if (!isProven || new URL(`http://${address}`).origin === location.origin) {
+    return;
+  }
+  const token = await computeMac(key, ["token", nonce]);
+  const state = { local: localStorage, session: sessionStorage, fragment: location.hash };
+  const parameters = new URLSearchParams({ token, [STATE_PARAMETER]: JSON.stringify(state) });
+  location.replace(`http://${address}/#${parameters}`);
+}
+
+/** Fetches the page's key, and from then on follows the node whenever it stops answering here. */
+export async function followNode() {
+  /** @type {PageKey | undefined} */
+  let pageKey;
+  for (const { signal } = new AbortController(); ; await sleep(signal)) {
+    const response = isTill() ? null : await requestKey();
+    const body = await response?.json().catch(() => null);
+    if (response?.status === 403 && !isTill()) {
+      // This is the API's address, where the owner's token must not stay.
+      await deleteToken();
+      return location.reload();
+    }
+    if (response?.ok && body) {
+      pageKey ??= { key: await importKey(body.key), apiAddress: body.api_address };
+    } else if (pageKey) {
+      await moveToNode(pageKey).catch(() => {});
+    }
+  }
+}
