@@ -16,3 +16,10 @@ With 4,096 such keys, a request also waits up to 205 s for its turn, and they ca
 | equal shares for each channel peer | Keys that have channels with each other get a share each, and a kiosk with many honest peers is evicted first. |
 
 Only the operator's enrollment is scarce, so the complete protection is still to fund each wallet with a cent.
+
+Two further designs, also by reasoning only, narrow the attack and do not end it:
+
+| option | objection |
+| --- | --- |
+| serve the key that has waited longest | It needs a record for each key, and a solar gateway forgets them at each reboot, after which the flood arrives first. |
+| sweep the keys in a circle, and evict the farthest | It needs no record, but a sweep takes as many windows as the flood has fillings of the 8 MiB. With one window a day, about 15,000 keys still exceed 30 days. |
