@@ -6,12 +6,13 @@ use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 
 use meshpay_runtime::{
-    HomeError, LogConfig, LogFormat, LogLevel, NodeRuntime, RunError, check_history_log,
+    Home, HomeError, LogConfig, LogFormat, LogLevel, NodeRuntime, RunError, check_history_log,
 };
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
 
 use self::log_queue::LogQueue;
+use crate::console::print_diagnostic;
 use crate::wallet::HomeArgs;
 
 /// The exit code for a cause that may pass. After exit code 1, a restart fails in the same way.
@@ -31,25 +32,34 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let home = args.home.locate_home()?;
+    if args.check {
+        check_history_log(&home, &home.read_config()?)?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    Ok(run_node(home).unwrap_or_else(|error| {
+        print_diagnostic(format!("error: {error}"));
+        select_exit_code(&error)
+    }))
+}
+
+/// Returns an error only before the log has started. A later one goes to the log.
+fn run_node(home: Home) -> Result<ExitCode, RunError> {
     // The blocking threads start on demand, and exit when the node is idle.
     let runtime = tokio::runtime::Builder::new_current_thread()
         .max_blocking_threads(NodeRuntime::MAX_BLOCKING_TASK_COUNT)
         .enable_all()
-        .build()?;
+        .build()
+        .map_err(RunError::Thread)?;
     // The handler outlives its listener, so SIGHUP does not end the process before the node listens.
     let _guard = runtime.enter();
-    drop(signal(SignalKind::hangup())?);
-    let home = args.home.locate_home()?;
+    drop(signal(SignalKind::hangup()).map_err(RunError::Signal)?);
     let config = home.read_config()?;
-    if args.check {
-        check_history_log(&home, &config)?;
-        return Ok(ExitCode::SUCCESS);
-    }
-    let mut log = LogQueue::start(MAX_LOG_LINE_COUNT)?;
+    let mut log = LogQueue::start(MAX_LOG_LINE_COUNT).map_err(RunError::Thread)?;
     install_logger(config.log, log.clone());
     let result = runtime.block_on(meshpay_daemon::run_node(home, config));
     if let Err(error) = &result {
-        log.write_all(format!("error: {error}\n").as_bytes())?;
+        log.write_all(format!("error: {error}\n").as_bytes()).ok();
     }
     log.wait_until_written();
     Ok(result.map_or_else(|error| select_exit_code(&error), |()| ExitCode::SUCCESS))

@@ -460,3 +460,17 @@ fn replan_keeps_the_money_ignores_the_storm_and_pays_over_a_private_channel() {
     run_meshpay(directory.path(), "scenario replan town --out other", 0);
     assert_eq!(read_channels("other").unwrap(), read_channels("planned").unwrap());
 }
+
+#[test]
+fn run_with_checkpoints_refuses_a_foreign_directory_of_that_name() {
+    let directory = write_chain("100,0,4,100,30,invoice\n", "");
+    let notes_path = directory.path().join("out/checkpoint/notes.txt");
+    std::fs::create_dir_all(notes_path.parent().unwrap()).unwrap();
+    std::fs::write(&notes_path, "mine").unwrap();
+    let arguments = "sim town --out out --checkpoint-interval 60";
+    let stderr = String::from_utf8(run_meshpay(directory.path(), arguments, 1).stderr).unwrap();
+    assert!(stderr.contains("is not from a run"), "{stderr}");
+    assert_eq!(std::fs::read_to_string(&notes_path).unwrap(), "mine");
+    std::fs::remove_file(notes_path).unwrap();
+    run_meshpay(directory.path(), arguments, 0);
+}

@@ -20,6 +20,8 @@ use meshpay_sim::town::{Checkpoint, TownOptions};
 use crate::console::print_diagnostic;
 
 const DIRECTORY_NAME: &str = "checkpoint";
+/// Shows that a run has created the directory, which the run's end deletes.
+const MARKER_NAME: &str = ".sim-run";
 const STATE_NAME: &str = "state";
 /// In the directory of a complete interval: the start of the next one.
 const END_NAME: &str = "end";
@@ -107,6 +109,12 @@ impl CheckpointWriter {
         resume_us: Option<i64>,
     ) -> anyhow::Result<Self> {
         let directory = output_directory.join(DIRECTORY_NAME);
+        let has_entry = directory.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+        ensure!(
+            !has_entry || resume_us.is_some() || directory.join(MARKER_NAME).exists(),
+            "{} exists and is not from a run, which would delete it; move it, or pass another --out",
+            directory.display()
+        );
         if resume_us.is_none() && directory.join(STATE_NAME).exists() {
             bail!(
                 "{} holds an interrupted run: continue it with --resume, or delete it",
@@ -159,6 +167,9 @@ fn write_items(
     mut start_us: i64,
     receiver: Receiver<Item>,
 ) -> anyhow::Result<()> {
+    fs::create_dir_all(directory)
+        .and_then(|()| File::create(directory.join(MARKER_NAME)))
+        .with_context(|| format!("cannot create {}", directory.display()))?;
     loop {
         let interval_directory = directory.join(start_us.to_string());
         fs::create_dir_all(&interval_directory)

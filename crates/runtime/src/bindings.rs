@@ -3,6 +3,7 @@
 mod types;
 
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
+use std::thread::ThreadId;
 
 use meshpay_base::{LinkId, LinkKind};
 use meshpay_mesh::MIN_MTU_BYTES;
@@ -60,13 +61,14 @@ pub fn create_payment_id() -> PaymentId {
     PaymentId(rand::random())
 }
 
-/// A running node. Any thread may call it, except that a `Radio` may call only the link methods.
+/// A running node. Any thread may call it, except that a `Radio` may call only the link methods and `stop`.
 #[derive(uniffi::Object)]
 pub struct Wallet {
     node: RwLock<Option<EmbeddedNode>>,
     /// Held until the node has stopped. `node` is not, so that other calls fail without waiting.
     stop_lock: Mutex<()>,
     radio_events: Arc<RadioEvents>,
+    node_thread: ThreadId,
 }
 
 /// A subscription to a node's events.
@@ -106,12 +108,18 @@ impl Wallet {
             (key.map(convert_key).transpose()?, Arc::<RadioEvents>::default());
         let driver = radio.map(|radio| RadioDriver { radio, events: radio_events.clone() });
         let node = EmbeddedNode::start(Home::new(directory), config, seed, || driver)?;
-        Ok(Self { node: RwLock::new(Some(node)), stop_lock: Mutex::default(), radio_events })
+        let (node_thread, node) = (node.get_thread_id(), RwLock::new(Some(node)));
+        Ok(Self { node, stop_lock: Mutex::default(), radio_events, node_thread })
     }
 
     /// Stops the node, which is safe at any moment. Calls in progress fail as interrupted. On
-    /// return the directory can be started again; the host must end its links itself.
+    /// return the directory can be started again; the host must end its links itself. In a
+    /// `Radio` callback it only begins the stop, for which a call from another thread can then wait.
     pub fn stop(&self) -> Result<(), WalletError> {
+        // Another thread may hold the lock while it waits for this one.
+        if std::thread::current().id() == self.node_thread {
+            return self.access_node(|node| node.get_wallet().stop_node()).or(Ok(()));
+        }
         let _guard = self.stop_lock.lock().unwrap_or_else(PoisonError::into_inner);
         let node = self.node.write().unwrap_or_else(PoisonError::into_inner).take();
         Ok(node.map_or(Ok(()), EmbeddedNode::stop)?)

@@ -1,7 +1,7 @@
 //! A node on a thread of its own, for a host that has no tokio runtime.
 
-use std::sync::mpsc;
-use std::thread::JoinHandle;
+use std::sync::{Arc, OnceLock, mpsc};
+use std::thread::{JoinHandle, ThreadId};
 
 use tokio::runtime::{Builder, Handle};
 
@@ -14,6 +14,9 @@ pub struct EmbeddedNode {
     wallet: Wallet,
     executor: Handle,
     thread: Option<JoinHandle<Result<(), RunError>>>,
+    thread_id: ThreadId,
+    /// The answer to every call once the node has ended.
+    end_error: Arc<OnceLock<ErrorBody>>,
 }
 
 impl EmbeddedNode {
@@ -43,10 +46,24 @@ impl EmbeddedNode {
             runtime.run(links, RedbStore::open_file, announce).await
         };
         let thread = std::thread::Builder::new().name("meshpay".into());
-        let thread =
-            thread.spawn(move || executor.block_on(run_node())).map_err(RunError::Thread)?;
+        let end_error = Arc::<OnceLock<ErrorBody>>::default();
+        let shared_error = end_error.clone();
+        let run_thread = move || {
+            let result = executor.block_on(run_node());
+            let cause = result.as_ref().err().map(|it| format!(": {it}")).unwrap_or_default();
+            let message = format!("the node has stopped{cause}");
+            shared_error.get_or_init(|| ErrorBody::new(ErrorCode::Unavailable, message));
+            result
+        };
+        let thread = thread.spawn(run_thread).map_err(RunError::Thread)?;
         match receiver.recv() {
-            Ok(wallet) => Ok(Self { wallet, executor: executor_handle, thread: Some(thread) }),
+            Ok(wallet) => Ok(Self {
+                wallet,
+                executor: executor_handle,
+                thread_id: thread.thread().id(),
+                thread: Some(thread),
+                end_error,
+            }),
             Err(_) => Err(join_thread(thread).expect_err("nothing could stop the node yet")),
         }
     }
@@ -56,34 +73,54 @@ impl EmbeddedNode {
         self.wallet.clone()
     }
 
-    /// Starts `operation` on the node's thread. The returned function blocks until its answer, and
-    /// so must not be called from a link driver.
+    /// Starts `operation` on the node's thread. The returned function blocks until its answer. A link
+    /// driver runs on that thread, so its call is refused.
     pub fn start_call<T, F, O>(&self, operation: O) -> impl FnOnce() -> Answer<T> + use<T, F, O>
     where
         T: Send + 'static,
         F: Future<Output = Answer<T>> + Send + 'static,
         O: FnOnce(Wallet) -> F,
     {
-        let (future, (sender, receiver)) = (operation(self.get_wallet()), mpsc::channel());
-        self.executor.spawn(async move { sender.send(future.await).ok() });
+        let (sender, receiver) = mpsc::channel();
+        if let Some(error) = self.end_error.get() {
+            sender.send(Err(error.clone())).ok();
+        } else if self.is_own_thread() {
+            let message =
+                "a radio callback runs on the node's thread, and cannot wait for the node";
+            sender.send(Err(ErrorBody::new(ErrorCode::InvalidRequest, message))).ok();
+        } else {
+            let future = operation(self.get_wallet());
+            self.executor.spawn(async move { sender.send(future.await).ok() });
+        }
         let interrupted = |_| Err(ErrorBody::new(ErrorCode::Interrupted, "the node has stopped"));
         move || receiver.recv().unwrap_or_else(interrupted)
     }
 
     /// Stops the node, and returns once its files and sockets are released. Returns the error that
-    /// ended the node earlier, if one did.
+    /// ended the node earlier, if one did. On the node's own thread, it returns before that.
     pub fn stop(mut self) -> Result<(), RunError> {
+        self.request_stop().map_or(Ok(()), join_thread)
+    }
+
+    /// Returns the thread of the node and its link driver.
+    pub fn get_thread_id(&self) -> ThreadId {
+        self.thread_id
+    }
+
+    fn is_own_thread(&self) -> bool {
+        self.thread_id == std::thread::current().id()
+    }
+
+    /// Returns the node's thread unless the caller runs on it, since a thread cannot join itself.
+    fn request_stop(&mut self) -> Option<JoinHandle<Result<(), RunError>>> {
         self.wallet.stop_node();
-        self.thread.take().map_or(Ok(()), join_thread)
+        self.thread.take().filter(|_| !self.is_own_thread())
     }
 }
 
 impl Drop for EmbeddedNode {
     fn drop(&mut self) {
-        self.wallet.stop_node();
-        // A driver may hold the last reference, and a thread cannot join itself.
-        let is_other = |thread: &JoinHandle<_>| thread.thread().id() != std::thread::current().id();
-        if let Some(thread) = self.thread.take().filter(is_other) {
+        if let Some(thread) = self.request_stop() {
             thread.join().ok();
         }
     }

@@ -90,3 +90,17 @@ fn full_town_has_the_stated_peak_money_and_bound() {
     let bound = compute_bound(&scenario).summarize(&scenario, is_counter).bound.within_5_s;
     assert!((0.70..0.80).contains(&bound), "{bound}");
 }
+
+#[test]
+fn stall_that_opens_after_its_closing_time_has_its_channels() {
+    // Each of these storms ends on its first evening, when some stalls have not opened yet.
+    for seed in 0..6 {
+        let (node_count, duration_s) = (Some(630), Some(54_060.0));
+        let options = GeneratorOptions::new(Preset::Storm, seed);
+        let scenario = generate_scenario(&GeneratorOptions { node_count, duration_s, ..options });
+        let scenario = scenario.unwrap();
+        let ends =
+            BTreeSet::from_iter(scenario.channels.iter().flat_map(|it| [it.node_a, it.node_b]));
+        assert_eq!(ends.len(), 630, "seed {seed}");
+    }
+}

@@ -1,12 +1,15 @@
 """Usage: start_and_stop.py FUNCTION DIRECTORY. The Python side of start_and_stop.rs."""
 
+import contextlib
 import fcntl
 import multiprocessing
 import os
 import random
+import resource
 import signal
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import meshpay
@@ -77,6 +80,61 @@ def restart_beside_worker(directory: str, config: str = "") -> None:
 def restart_with_port_beside_worker(directory: str) -> None:
     host = ".".join(str(random.randrange(1, 255)) for _ in range(3))
     restart_beside_worker(directory, f"udp_listen = '127.{host}:7500'")
+
+
+def call_from_radio_callback(directory: str) -> None:
+    """Check that a callback's call is refused, and that its stop takes effect."""
+    codes, has_returned = [], threading.Event()
+
+    class CallingRadio(meshpay.Radio):
+        def send_frame(self, link: int, frame: bytes) -> None:
+            status = meshpay.DeviceStatus(
+                battery_percent=10,
+                is_charging=False,
+                is_screen_on=False,
+                is_background_restricted=False,
+            )
+            for call in (wallet.get_info, lambda: wallet.report_device_status(status)):
+                try:
+                    call()
+                except meshpay.WalletError.Failed as error:
+                    codes.append(error.code)
+            wallet.stop()
+            has_returned.set()
+
+    key = meshpay.create_wallet(directory)
+    wallet = meshpay.Wallet.start(directory, 'kind = "kiosk"', key, CallingRadio())
+    wallet.report_link_up(1, 244)
+    if not has_returned.wait(timeout=60):
+        # An orderly exit would wait for the node.
+        os._exit(1)
+    assert codes[:2] == [meshpay.ErrorCode.INVALID_REQUEST] * 2, codes
+    stop_and_lock(wallet, directory, threading.Barrier(1))
+
+
+def call_after_corruption(directory: str) -> None:
+    """Damage the store, and make the node boot again by one failed write."""
+    wallet = meshpay.Wallet.start(directory, "", meshpay.create_wallet(directory))
+    with open(f"{directory}/data/store.redb", "r+b") as store:
+        store.write(bytes(4096))
+    signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1, limits[1]))
+    with contextlib.suppress(meshpay.WalletError):
+        wallet.create_invoice(meshpay.InvoiceRequest(amount_cents=100))
+    resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    deadline, last_error = time.monotonic() + 60, None
+    while last_error is None or not last_error.reason.startswith("the node has stopped: "):
+        assert time.monotonic() < deadline, last_error
+        try:
+            wallet.get_info()
+        except meshpay.WalletError.Failed as error:
+            last_error = error
+        time.sleep(0.05)
+    assert last_error.code == meshpay.ErrorCode.UNAVAILABLE
+    assert "store.redb" in last_error.reason, last_error
+    with contextlib.suppress(meshpay.WalletError):
+        wallet.stop()
 
 
 if __name__ == "__main__":

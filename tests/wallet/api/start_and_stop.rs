@@ -158,3 +158,15 @@ fn embedded_node_waits_for_a_port_that_is_about_to_be_free() {
     let get_info = || node.start_call(async |wallet| wallet.get_info().await)().unwrap();
     wait_until("the channel has resumed", || get_info().balance.max_sendable_cents > 0);
 }
+
+#[test]
+#[ignore = "builds the bindings, and needs python3"]
+fn radio_callback_can_stop_the_node_and_cannot_wait_for_it() {
+    run_python_check("call_from_radio_callback");
+}
+
+#[test]
+#[ignore = "builds the bindings, and needs python3"]
+fn embedded_node_that_has_ended_names_the_cause_in_every_call() {
+    run_python_check("call_after_corruption");
+}

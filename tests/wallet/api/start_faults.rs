@@ -8,13 +8,19 @@ use crate::support::network::{Network, Node};
 use crate::support::process::{Process, assert_contains, wait_until};
 use crate::upgrade::compatibility::{VERSION_1, unpack_town};
 
-/// Starts `node` so that its first `call` on `path` fails with `errno`, and waits until it has booted.
-fn start_with_error(node: &mut Node, path: &Path, call: &str, errno: &str) {
+/// Returns the command that starts `node` so that its first `call` on `path` fails with `errno`.
+fn create_faulty_start(node: &Node, path: &Path, call: &str, errno: &str) -> Command {
     let mut command = Command::new("strace");
     // With -D the node is the child, so the test's end kills it.
     command.args(["-Dqf", "-e", &format!("trace={call}"), "-P"]).arg(path);
     command.args(["-e", &format!("inject={call}:error={errno}:when=1")]);
     command.args([env!("CARGO_BIN_EXE_meshpay"), "node", "--home"]).arg(node.home.get_directory());
+    command
+}
+
+/// Starts `node` with that fault, and waits until it has booted.
+fn start_with_error(node: &mut Node, path: &Path, call: &str, errno: &str) {
+    let command = create_faulty_start(node, path, call, errno);
     let process = node.process.insert(Process::spawn(command));
     process.wait_for_log("INJECTED");
     wait_until("the node has started", || {
@@ -59,4 +65,18 @@ fn check_refuses_a_history_log_with_which_the_node_cannot_start() {
     node.edit_config(|config| config.history_log = Some("events.jsonl".into()));
     node.run(&["node", "--check"]).expect_code(0);
     assert!(!node.home.get_directory().join("events.jsonl").exists());
+}
+
+#[test]
+#[ignore = "needs strace"]
+fn transient_read_error_on_any_file_of_the_start_gives_the_exit_code_for_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let node = Node::initialize(&directory.path().join("wallet"), &[]);
+    for name in ["config.toml", "identity.key", "api.token"] {
+        for errno in ["EIO", "ENFILE"] {
+            let path = node.home.get_directory().join(name);
+            let mut process = Process::spawn(create_faulty_start(&node, &path, "openat", errno));
+            assert_eq!(process.wait_for_exit(), Some(5), "{errno} on {name}");
+        }
+    }
 }

@@ -109,7 +109,7 @@ fn connect_vendor(
     let inbound_cents = STALL_BALANCES_CENTS[1] * vendor.popularity * stall_funding_factor;
     let balances_cents = [STALL_BALANCES_CENTS[0], inbound_cents];
     for _ in 0..STALL_CHANNEL_COUNT {
-        if let Some(partner) = draw_partner(layout, vendor.sites[0].position, hubs, rng) {
+        if let Some(partner) = draw_partner(layout, vendor.first_position, hubs, rng) {
             set.add_channel([vendor.node, partner], balances_cents, rng);
         }
     }

@@ -46,6 +46,8 @@ pub(super) struct Vendor {
     pub node: NodeId,
     /// The relative weight with which customers try it; 0 for an agency.
     pub popularity: f64,
+    /// Where it trades first, or would: a stall that opens after its closing time has no site that day.
+    pub first_position: Position,
     /// Where it trades, in time order.
     pub sites: Vec<Site>,
 }
@@ -71,6 +73,7 @@ pub(super) fn generate_vendors(options: &GeneratorOptions, layout: &Layout) -> V
     let kiosks = (0..).zip(&layout.kiosks[..layout.vendor_count]).map(|(node, &position)| Vendor {
         node,
         popularity: KIOSK_POPULARITY,
+        first_position: position,
         sites: vec![Site { period_us: 0..u64::MAX, position }],
     });
     let mut vendors: Vec<_> = kiosks.collect();
@@ -95,7 +98,8 @@ pub(super) fn generate_vendors(options: &GeneratorOptions, layout: &Layout) -> V
             Site { period_us, position: scatter_position(kiosk, spread_m, rng) }
         });
         let popularity = if is_agency { 0.0 } else { popularity };
-        vendors.push(Vendor { node, popularity, sites: sites.collect() });
+        let sites = Vec::from_iter(sites);
+        vendors.push(Vendor { node, popularity, first_position: sites[0].position, sites });
     }
     if options.preset.get_parameters().has_closing_hours {
         let rng = &mut options.create_rng(Stream::ClosingHours);
