@@ -13,7 +13,7 @@ use meshpay_base::Timestamp;
 use meshpay_platform::resolver::{AttemptError, Failover, get_resolver};
 use meshpay_protocol::codec::{DecodeError, decode, decode_versioned, encode_versioned};
 use meshpay_protocol::ledger::{
-    AccountView, Agreement, ChannelList, SealedAnswer, SealedRequest, Signed, SyncNonce,
+    AccountView, Agreement, ChannelList, Revision, SealedAnswer, SealedRequest, Signed, SyncNonce,
     SyncRequest,
 };
 use meshpay_protocol::{Amount, Identity, NodeKey};
@@ -345,7 +345,24 @@ impl Client {
     ) -> Result<Reply, ClientError> {
         let revision =
             self.revision_file.as_ref().and_then(|file| file.read_revision(operator.key()));
-        let request = CommandRequest { command, nonce: CommandNonce(rand::random()), revision };
+        match self.send_command_at(operator, &command, revision).await? {
+            // The ledger reconsiders a rejected command only for a request that is signed after the rejection.
+            (Err(RequestError::Repeated), revision) => {
+                Ok(self.send_command_at(operator, &command, revision).await?.0?)
+            }
+            (response, _) => Ok(response?),
+        }
+    }
+
+    /// Presents `revision` with `command`. Returns the response and the ledger's revision.
+    async fn send_command_at(
+        &self,
+        operator: &Identity,
+        command: &Command,
+        revision: Option<Revision>,
+    ) -> Result<(Response, Option<Revision>), ClientError> {
+        let nonce = CommandNonce(rand::random());
+        let request = CommandRequest { command: command.clone(), nonce, revision };
         let expected = (operator.key(), request.to_digest());
         let request = Request::Command(Signed::sign(operator, request));
         let response = self.send_request(request, Some(operator.key()), |reply| {
@@ -368,7 +385,7 @@ impl Client {
             // The command has taken effect, so a read-only directory must not fail it.
             file.write_revision(operator.key(), revision).ok();
         }
-        Ok(decode::<Response>(&response.encoded_response).map_err(ClientError::Malformed)??)
+        Ok((decode(&response.encoded_response).map_err(ClientError::Malformed)?, response.revision))
     }
 
     /// Returns the first reply that `accept_reply` accepts. Each replica gets the same bytes, so the

@@ -64,7 +64,7 @@ pub enum RequestError {
     /// A note exceeds [`MAX_NOTE_BYTES`].
     #[error("the note has {0} bytes; the limit is {MAX_NOTE_BYTES}")]
     NoteTooLong(usize),
-    /// The ledger has rejected the same command before, and must not apply it now.
+    /// The ledger has rejected the same command after the revision that this request presents.
     #[error(
         "the command was delivered twice, and its first delivery was rejected; run it again to see why"
     )]

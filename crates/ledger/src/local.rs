@@ -155,10 +155,10 @@ impl Ledger {
         SealedAnswer::seal(&self.identity, view, known_ids)
     }
 
-    /// Applies `command` at the ledger's time, with a nonce that no rejected command has.
+    /// Applies `command` at the ledger's time, as an operator who has seen every earlier response.
     pub fn apply_command(&mut self, command: Command) -> Response {
-        let nonce = CommandNonce((self.rejected_commands.len() as u128).to_le_bytes());
-        let request = CommandRequest { command, nonce, revision: None };
+        let (nonce, revision) = (CommandNonce([u8::MAX; 16]), self.get_revision());
+        let request = CommandRequest { command, nonce, revision };
         match self.apply_operation(self.get_time(), Operation::Command(&request))? {
             OperationResult::Reply(reply) => Ok(reply),
             result => unreachable!("a command results in a reply, not {result:?}"),

@@ -190,14 +190,14 @@ impl LedgerState {
                 Err(RequestError::Recovering)
             }
             Command::Recovery(command) => {
-                self.apply_once(request.nonce, |state| state.apply_recovery_command(command))
+                self.apply_once(request, |state| state.apply_recovery_command(command))
             }
             Command::Deposit(deposit) => self.apply_deposit(*deposit).map(Reply::Balance),
             Command::Provision(agreements) => {
                 self.provision_channels(agreements, identity).map(Reply::Provisioned)
             }
             Command::Adjust(adjustment) => self
-                .apply_once(request.nonce, |state| state.apply_adjustment(adjustment))
+                .apply_once(request, |state| state.apply_adjustment(adjustment))
                 .map(Reply::Balance),
             Command::CheckKey(key) => Ok(Reply::IsKnown(self.has_account(key))),
             Command::ListAccounts(after) => Ok(Reply::Accounts(self.list_accounts(*after))),

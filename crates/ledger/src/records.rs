@@ -233,7 +233,7 @@ pub enum Record {
     #[n(14)]
     LastSync(#[n(0)] NodeKey, #[n(1)] SyncPosition),
     #[n(15)]
-    RejectedCommand(#[n(0)] CommandNonce),
+    RejectedCommand(#[n(0)] CommandNonce, #[n(1)] Option<u64>),
     #[n(16)]
     Revision(#[n(0)] Revision),
     #[n(17)]
@@ -349,7 +349,9 @@ impl LedgerState {
                 Record::Filing(condition, filing) => drop(ledger.filings.insert(condition, filing)),
                 Record::FiledState(key, state) => drop(ledger.filed_states.insert(key, state)),
                 Record::LastSync(key, position) => _ = ledger.last_syncs.insert(key, position),
-                Record::RejectedCommand(nonce) => _ = ledger.rejected_commands.insert(nonce),
+                Record::RejectedCommand(key, number) => {
+                    _ = ledger.rejected_commands.insert(key, number)
+                }
                 Record::Revision(revision) => ledger.revisions.insert(revision),
                 Record::Recovery(index, recovery) => _ = ledger.recoveries.insert(index, recovery),
                 Record::Report(key, report) => _ = ledger.reports.insert(key, report),
@@ -432,7 +434,9 @@ impl LedgerState {
             RecordKey::FiledSecrets(_) => unreachable!("no rule changes filed secrets"),
             RecordKey::FiledState(key) => Record::FiledState(key, self.filed_states[&key].clone()),
             RecordKey::LastSync(key) => Record::LastSync(key, self.last_syncs[&key]),
-            RecordKey::RejectedCommand(nonce) => Record::RejectedCommand(nonce),
+            RecordKey::RejectedCommand(key) => {
+                Record::RejectedCommand(key, self.rejected_commands[&key])
+            }
             RecordKey::Revision(run_id) => Record::Revision(self.revisions.by_run[&run_id]),
             RecordKey::Downtime(start) => Record::Downtime { start, end: self.downtimes[&start] },
             RecordKey::Recovery(index) => Record::Recovery(index, self.recoveries[&index].clone()),

@@ -68,8 +68,9 @@ pub struct LedgerState {
     pub(crate) hub_filings_by_lock: BTreeMap<Condition, BTreeSet<HubFilingKey>>,
     pub(crate) deposits: BTreeMap<DepositId, Deposit>,
     pub(crate) adjustments: BTreeMap<DepositId, Adjustment>,
-    /// The commands with an adjustment that was rejected.
-    pub(crate) rejected_commands: BTreeSet<CommandNonce>,
+    /// The revision number of the last rejection of each adjustment or recovery step. Releases up to 0.5 stored
+    /// the nonce of the rejected request, without a number.
+    pub(crate) rejected_commands: BTreeMap<CommandNonce, Option<u64>>,
     /// The sync with the highest sequence of each account.
     pub(crate) last_syncs: BTreeMap<NodeKey, SyncPosition>,
     /// The same for recent keys with neither an account nor a proposal to them. It is not stored, since
@@ -157,7 +158,7 @@ impl LedgerState {
             deposits: BTreeMap::new(),
             funding_locks: BTreeMap::new(),
             adjustments: BTreeMap::new(),
-            rejected_commands: BTreeSet::new(),
+            rejected_commands: BTreeMap::new(),
             last_syncs: BTreeMap::new(),
             last_stranger_syncs: BTreeMap::new(),
             revisions: Revisions::default(),

@@ -27,7 +27,7 @@ define_bytes! {
 }
 
 define_bytes! {
-    /// Tells the operator's own repeat of a command from a replay of its bytes.
+    /// Binds a response to one transmission of a command.
     CommandNonce, 16
 }
 
@@ -221,6 +221,7 @@ pub struct CommandRequest {
     pub command: Command,
     pub nonce: CommandNonce,
     /// The last [`CommandResponse::revision`] that the operator has kept. A ledger that lacks it recovers (X1).
+    /// A command that was rejected after it stays rejected.
     pub revision: Option<Revision>,
 }
 

@@ -2,13 +2,15 @@
 //! proposal, which a later one may have undone, and a command that was rejected.
 
 use meshpay_protocol::NodeKey;
+use meshpay_protocol::codec::hash;
 use meshpay_protocol::ledger::{Action, Signed, SyncNonce, SyncRequest};
 use minicbor::{Decode, Encode};
 
 use crate::error::RequestError;
 use crate::records::RecordKey;
 use crate::state::LedgerState;
-use crate::wire::CommandNonce;
+use crate::wire::recovery::{RecoveryCommand, RecoveryStep};
+use crate::wire::{Command, CommandNonce, CommandRequest};
 
 const MAX_STRANGER_COUNT: usize = 65_536;
 
@@ -62,18 +64,39 @@ impl LedgerState {
         }
     }
 
-    /// Runs `apply` for the command with `nonce`, unless that command has been rejected before.
+    /// Runs `apply`, unless `request` was signed before the last rejection of a command with the same subject.
+    /// The operator has acted on that rejection, and a delayed earlier attempt has another nonce.
     pub(crate) fn apply_once<T>(
         &mut self,
-        nonce: CommandNonce,
+        request: &CommandRequest,
         apply: impl FnOnce(&mut Self) -> Result<T, RequestError>,
     ) -> Result<T, RequestError> {
-        if self.rejected_commands.contains(&nonce) {
+        let key = compute_rejection_key(&request.command);
+        let known_number =
+            request.revision.filter(|it| self.has_revision(it)).map_or(0, |it| it.number);
+        if self.rejected_commands.get(&key).is_some_and(|number| *number > Some(known_number))
+            || self.rejected_commands.contains_key(&request.nonce)
+        {
             return Err(RequestError::Repeated);
         }
         apply(self).inspect_err(|_| {
-            self.rejected_commands.insert(nonce);
-            self.mark_changed(RecordKey::RejectedCommand(nonce));
+            self.mark_changed(RecordKey::RejectedCommand(key));
+            self.rejected_commands.insert(key, Some(self.get_revision_number()));
         })
     }
+}
+
+/// Equal for all attempts at one adjustment, or at one step of a recovery.
+fn compute_rejection_key(command: &Command) -> CommandNonce {
+    const DOMAIN: &str = "rejected-command";
+    let digest = match command {
+        Command::Adjust(it) | Command::Recovery(RecoveryCommand::Enter(it)) => {
+            return CommandNonce(it.id.0);
+        }
+        Command::Recovery(RecoveryCommand::Apply { epoch, step: RecoveryStep::End { .. } }) => {
+            hash(DOMAIN, epoch)
+        }
+        _ => hash(DOMAIN, command),
+    };
+    CommandNonce(*digest.0.first_chunk().expect("a digest is longer than a nonce"))
 }

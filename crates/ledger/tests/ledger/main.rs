@@ -11,3 +11,4 @@ mod open;
 mod properties;
 mod quotas;
 mod recovery;
+mod rejections;
