@@ -2,7 +2,9 @@
 
 use std::process::ExitCode;
 
-use meshpay_ledger::wire::{AdjustmentKind, Cause, Statement};
+use meshpay_ledger::ClientError;
+use meshpay_ledger::wire::{AdjustmentKind, Cause, Command, Reply, Statement};
+use meshpay_protocol::Amount;
 use meshpay_runtime::model::format_amount;
 
 use super::OperatorArgs;
@@ -85,8 +87,18 @@ pub async fn print_statement(args: StatementArgs) -> anyhow::Result<ExitCode> {
         let [kind, id, note] = [kind.to_owned(), id, note].map(Cell::Text);
         [time, kind, Cell::Cents(change_cents), Cell::Cents(balance_cents), id, note]
     };
+    // An entry's balance is 0 during a debt, so only a positive one shows the balance before the entries.
+    let (known_cents, entry_count) = match entries.iter().position(|it| it.balance > Amount::ZERO) {
+        Some(index) => (i128::from(entries[index].balance.0), index + 1),
+        None if balance > Amount::ZERO => (balance.0.into(), entries.len()),
+        None => match client.send_command(&operator, Command::GetDebt(args.account.key)).await? {
+            Reply::Balance(debt) => (-i128::from(debt.0), entries.len()),
+            _ => return Err(ClientError::UnexpectedReply.into()),
+        },
+    };
     let first_cents =
-        entries.first().map_or(balance.0.into(), |it| i128::from(it.balance.0) - it.change_cents);
+        known_cents - entries[..entry_count].iter().map(|it| it.change_cents).sum::<i128>();
+    let mut net_cents = first_cents;
     let first_row = (first_cents != 0).then(|| {
         let note = "From release 0.1.0, which kept no statements".to_owned();
         make_row(
@@ -99,15 +111,9 @@ pub async fn print_statement(args: StatementArgs) -> anyhow::Result<ExitCode> {
         )
     });
     let rows = entries.into_iter().map(|entry| {
+        net_cents += entry.change_cents;
         let (kind, id, note) = describe_cause(entry.cause);
-        make_row(
-            Cell::Time(entry.time.0),
-            kind,
-            entry.change_cents,
-            entry.balance.0.into(),
-            id,
-            note,
-        )
+        make_row(Cell::Time(entry.time.0), kind, entry.change_cents, net_cents, id, note)
     });
     let header = ["time", "kind", "change_cents", "balance_cents", "id", "note"];
     print_rows(args.listing.csv, header, first_row.into_iter().chain(rows).collect())

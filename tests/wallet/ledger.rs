@@ -24,3 +24,4 @@ pub mod replay;
 pub mod responses;
 pub mod rosters;
 pub mod stalled_closes;
+pub mod statements;

@@ -211,6 +211,7 @@ impl LedgerState {
                 self.set_members(members).map(|()| Reply::Time(self.time))
             }
             Command::ListMembers(after) => Ok(Reply::Members(self.list_members(*after))),
+            Command::GetDebt(account) => Ok(Reply::Balance(self.get_debt(account))),
             Command::Audit => Ok(Reply::Audit(self.audit())),
             // A server with test controls handles this itself.
             Command::AdvanceClock(_) => Err(RequestError::TestControlsDisabled),

@@ -213,6 +213,8 @@ pub enum Command {
     SetMembers(Vec<Member>),
     /// Lists one page of the members with a key above this one.
     ListMembers(Option<NodeKey>),
+    /// Returns what an account owes after a recovery, as a [`Reply::Balance`].
+    GetDebt(NodeKey),
 }
 
 /// One transmission of a command.
