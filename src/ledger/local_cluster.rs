@@ -17,7 +17,6 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, ChildStdin, Command};
 
 use super::DEFAULT_ADDRESS;
-use super::replicas::is_healthy;
 use crate::console::{print_diagnostic, print_line};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -37,7 +36,7 @@ pub struct ServeAllArgs {
     /// Let the operator advance the clock (for experiments)
     #[arg(long)]
     test_controls: bool,
-    /// Start even if the system clock is more than 7 days after the stored time
+    /// Follow a system clock that is more than 14 days after the ledger's time. Remove the option afterwards
     #[arg(long)]
     accept_clock_jump: bool,
 }
@@ -175,7 +174,7 @@ async fn form_cluster(
                     ensure!(status.role != Role::Leader || Some(status.term) != term, error);
                 }
             }
-            _ if !is_incomplete && is_healthy(&cluster) => return Ok(()),
+            _ if !is_incomplete && cluster.is_healthy() => return Ok(()),
             _ => tokio::time::sleep(POLL_INTERVAL).await,
         }
     }

@@ -1,5 +1,6 @@
 //! `ledger status`, `set-replicas`, `backup` and `verify-backup`: the commands for the replicas themselves.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -107,7 +108,15 @@ pub async fn print_status(args: StatusArgs) -> anyhow::Result<ExitCode> {
     let (client, operator) = args.operator.load_client()?;
     let cluster = ClusterStatus::fetch(client.get_addresses(), &operator).await;
     let leader_index = cluster.find_leader().map(|(_, status)| status.applied_index);
-    let rows = Vec::from_iter(cluster.members.iter().map(|member| Row::new(member, leader_index)));
+    let faults = match cluster.is_healthy() {
+        true => cluster.test_members(&operator).await,
+        false => BTreeMap::new(),
+    };
+    let mut rows =
+        Vec::from_iter(cluster.members.iter().map(|member| Row::new(member, leader_index)));
+    for row in &mut rows {
+        row.error = row.error.take().or_else(|| faults.get(&row.id?).cloned());
+    }
     if args.json {
         print_line(serde_json::to_string(&rows)?)?;
     } else {
@@ -119,18 +128,9 @@ pub async fn print_status(args: StatusArgs) -> anyhow::Result<ExitCode> {
     }
     Ok(match leader_index {
         None => ExitCode::from(Outcome::Unreachable as u8),
-        Some(_) if is_healthy(&cluster) => ExitCode::SUCCESS,
+        Some(_) if cluster.is_healthy() && faults.is_empty() => ExitCode::SUCCESS,
         Some(_) => ExitCode::FAILURE,
     })
-}
-
-/// Whether every member votes and has a leader.
-pub fn is_healthy(cluster: &ClusterStatus) -> bool {
-    let mut members = cluster.members.iter().filter(|member| member.id.is_some());
-    cluster.find_leader().is_some()
-        && members.all(|member| {
-            member.status.as_ref().is_ok_and(|it| matches!(it.role, Role::Leader | Role::Follower))
-        })
 }
 
 /// Returns the address of the leader, and waits for a running election.
@@ -158,6 +158,9 @@ pub async fn set_replicas(args: SetReplicasArgs) -> anyhow::Result<ExitCode> {
     check_replica_count(replicas.len()).map_err(anyhow::Error::msg)?;
     let (client, operator) = args.operator.load_client()?;
     let addresses = if args.operator.ledger.is_some() { client.get_addresses() } else { replicas };
+    if ClusterStatus::fetch(addresses, &operator).await.find_leader().is_none() {
+        admin::announce_addresses(replicas, &operator).await;
+    }
     let leader = find_leader(addresses, &operator).await?;
     let result = admin::set_replicas(&leader, &operator, replicas).await;
     result.context("the replicas are not set; the command is safe to repeat")?;

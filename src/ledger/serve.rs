@@ -43,7 +43,7 @@ pub struct ServeArgs {
     /// Let the operator advance the clock (for experiments)
     #[arg(long)]
     test_controls: bool,
-    /// Start even if the system clock is more than 7 days after the stored time
+    /// Follow a system clock that is more than 14 days after the ledger's time. Remove the option afterwards
     #[arg(long)]
     accept_clock_jump: bool,
     /// The database is old or missing, and no newer copy exists: start a recovery. Remove the option afterwards

@@ -7,15 +7,17 @@ use std::process::Command;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use meshpay_ledger::Client;
+use meshpay_ledger::wire::{Deposit, DepositId};
+use meshpay_ledger::{Audit, Client};
 use meshpay_ledger_server::admin::fetch_status;
 use meshpay_ledger_server::{ReplicaStatus, Role, Server};
-use meshpay_protocol::Identity;
+use meshpay_protocol::{Amount, Identity};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
 use crate::process::{Exit, Process, create_command, wait_until};
 use crate::proxy::{Partition, start_proxy};
+use crate::workload::call_until_decided;
 
 const MARKER_PREFIX: &str = "ledger.witness-";
 const MAX_REPLICA_COUNT: usize = 6;
@@ -32,7 +34,7 @@ pub struct Cluster {
     /// The defect switch, for replicas that start from now on.
     pub skips_catch_up: bool,
     ip: Ipv4Addr,
-    partition: Arc<Mutex<Partition>>,
+    pub partition: Arc<Mutex<Partition>>,
     /// Dropped last, after the processes.
     pub directory: TempDir,
 }
@@ -144,12 +146,15 @@ impl Cluster {
     }
 
     pub fn restart_with(&mut self, index: usize, arguments: &[&str]) {
-        let mut command = self.create_serve_command(index);
-        command
-            .args(arguments)
-            .arg("--join")
-            .arg(self.directory.path().join("operator/ledger.key"));
+        let mut command = self.create_join_command(index);
+        command.args(arguments);
         self.spawn(index, command);
+    }
+
+    pub fn create_join_command(&self, index: usize) -> Command {
+        let mut command = self.create_serve_command(index);
+        command.arg("--join").arg(self.directory.path().join("operator/ledger.key"));
+        command
     }
 
     pub fn kill(&mut self, index: usize) {
@@ -162,17 +167,63 @@ impl Cluster {
 
     /// Cuts the replicas at `indexes` off from the others. None heals the network.
     pub fn cut_off(&self, indexes: &[usize]) {
-        let ids = indexes.iter().map(|index| {
-            let mut id = None;
-            wait_until("the replica names its id", || {
-                id = self.get_status(*index).and_then(|status| status.get_id());
-                id.is_some()
-            });
-            id.unwrap()
-        });
-        let partition =
-            Partition { indexes: indexes.iter().copied().collect(), ids: ids.collect() };
+        let ids = indexes.iter().map(|index| self.wait_for_id(*index));
+        let partition = Partition {
+            indexes: indexes.iter().copied().collect(),
+            ids: ids.collect(),
+            ..Partition::default()
+        };
         *self.partition.lock().unwrap() = partition;
+    }
+
+    fn wait_for_id(&self, index: usize) -> u64 {
+        let mut id = None;
+        wait_until("the replica names its id", || {
+            id = self.get_status(index).and_then(|status| status.get_id());
+            id.is_some()
+        });
+        id.unwrap()
+    }
+
+    /// Cuts only the connections from the first index of each pair to the second.
+    pub fn cut_links(&self, pairs: &[(usize, usize)]) {
+        let links =
+            pairs.iter().map(|(source, target)| (self.wait_for_id(*source), *target)).collect();
+        self.partition.lock().unwrap().links = links;
+    }
+
+    /// Deposits `cents` into a new account through any replica, and repeats that until it is confirmed.
+    pub fn commit_deposit(&self, cents: u64) {
+        self.commit_deposit_with(&self.create_client(0), cents);
+    }
+
+    pub fn commit_deposit_with(&self, client: &Client, cents: u64) {
+        let account = Identity::from_seed(&rand::random()).key();
+        let deposit = Deposit { id: DepositId(rand::random()), account, amount: Amount(cents) };
+        self.runtime
+            .block_on(call_until_decided(|| client.deposit(&self.operator, deposit)))
+            .unwrap();
+    }
+
+    pub fn fetch_audit(&self) -> Audit {
+        let client = self.create_client(0);
+        self.runtime.block_on(call_until_decided(|| client.audit(&self.operator))).unwrap()
+    }
+
+    /// Kills each of the first three replicas in turn, from the leader on, and expects a commit without it. It
+    /// returns early, with `false`, if `status` does not exit with 0 at the start.
+    pub fn check_status_promise(&mut self, restart: impl Fn(&mut Self, usize)) -> bool {
+        if self.run_command(&["status"]).code != Some(0) {
+            return false;
+        }
+        let start_index = self.find_leader().unwrap_or(0);
+        for index in (0..3).map(|offset| (start_index + offset) % 3) {
+            self.kill(index);
+            self.commit_deposit(1);
+            restart(self, index);
+            self.wait_until_healthy();
+        }
+        true
     }
 
     /// Cuts only the connections that the replica at `index` opens. It still answers the others.

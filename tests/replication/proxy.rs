@@ -9,13 +9,19 @@ use std::time::Duration;
 
 /// The marker, the version and the initiator's replica id.
 const PREAMBLE_BYTES: usize = 10;
-const OPERATOR_ID: u64 = 0;
+pub const OPERATOR_ID: u64 = 0;
 
 /// The replicas on the minority's side of a partition.
 #[derive(Default)]
 pub struct Partition {
     pub indexes: BTreeSet<usize>,
     pub ids: BTreeSet<u64>,
+    /// The connections that are cut besides, by the initiator's id and the target's index.
+    pub links: BTreeSet<(u64, usize)>,
+    /// A slow link: each connection to the replica with this index stalls after so many further bytes.
+    pub byte_limit: Option<(usize, usize)>,
+    /// Whether a connection has reached `byte_limit`.
+    pub has_stalled: bool,
 }
 
 /// Forwards the connections at `address` to the replica with `index`, which listens at `target`.
@@ -43,11 +49,19 @@ fn forward_connection(
     let mut preamble = [0; PREAMBLE_BYTES];
     source.read_exact(&mut preamble)?;
     let source_id = u64::from_be_bytes(preamble[2..].try_into().unwrap());
-    let wait_for_link = move || {
-        let is_cut = |it: &Partition| {
-            source_id != OPERATOR_ID && it.ids.contains(&source_id) != it.indexes.contains(&index)
+    let mut total_bytes = 0;
+    let wait_for_link = move |byte_count: usize| {
+        total_bytes += byte_count * usize::from(partition.lock().unwrap().byte_limit.is_some());
+        let is_cut = |it: &mut Partition| {
+            let is_stalled =
+                it.byte_limit.is_some_and(|(target, limit)| target == index && total_bytes > limit);
+            it.has_stalled |= is_stalled;
+            is_stalled
+                || it.links.contains(&(source_id, index))
+                || source_id != OPERATOR_ID
+                    && it.ids.contains(&source_id) != it.indexes.contains(&index)
         };
-        while is_cut(&partition.lock().unwrap()) {
+        while is_cut(&mut partition.lock().unwrap()) {
             thread::sleep(Duration::from_millis(20));
         }
     };
@@ -62,13 +76,13 @@ fn forward_connection(
 fn copy_stream(
     mut source: TcpStream,
     mut target: TcpStream,
-    wait_for_link: impl Fn(),
+    mut wait_for_link: impl FnMut(usize),
 ) -> io::Result<()> {
     target.set_nodelay(true)?;
     let mut buffer = vec![0; 1 << 16];
     loop {
         let byte_count = source.read(&mut buffer).unwrap_or(0);
-        wait_for_link();
+        wait_for_link(byte_count);
         if byte_count == 0 {
             return target.shutdown(Shutdown::Write);
         }

@@ -1,6 +1,6 @@
 //! The operator's calls to the replicas themselves. Each needs the ledger's key.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::time::Duration;
@@ -12,12 +12,13 @@ use meshpay_platform::resolver::get_resolver;
 use meshpay_protocol::Identity;
 use redb::Durability;
 use serde::de::DeserializeOwned;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::peer::channel::{Channel, OPERATOR_ID};
 use crate::peer::messages::{Hello, ReplicaStatus, Reply, Request, Role};
-use crate::peer::network::{CALL_TIMEOUT, CHUNK_TIMEOUT, receive_chunk};
-use crate::raft_types::ReplicaId;
+use crate::peer::network::{CALL_TIMEOUT, CHUNK_TIMEOUT, PROBE_TIMEOUT, receive_chunk};
+use crate::raft_types::{LogId, Membership, ReplicaId};
+use crate::replica::MAX_FOLLOWER_LAG;
 use crate::storage::build_single_replica_metadata;
 use crate::storage::database::{Database, RECORDS, read_metadata, write_metadata};
 use crate::storage::metadata::Metadata;
@@ -25,6 +26,7 @@ use crate::{ServerError, key_file};
 
 /// How long a status request waits for the first lookup of a host name, before its own timeout starts.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// One member of the cluster, or one given address that belongs to no known member.
 #[derive(Debug)]
@@ -83,6 +85,74 @@ impl ClusterStatus {
             .filter(|(_, status)| status.role == Role::Leader)
             .max_by_key(|(_, status)| status.term)
     }
+
+    /// Whether every member votes and has a leader.
+    pub fn is_healthy(&self) -> bool {
+        let mut members = self.members.iter().filter(|member| member.id.is_some());
+        self.find_leader().is_some()
+            && members.all(|member| {
+                member
+                    .status
+                    .as_ref()
+                    .is_ok_and(|it| matches!(it.role, Role::Leader | Role::Follower))
+            })
+    }
+
+    /// Tests what the loss of any one replica needs: that each member stores a new entry, and connects to all
+    /// others. Returns why members have failed, by id. Rule R10.
+    pub async fn test_members(&self, operator: &Identity) -> BTreeMap<ReplicaId, String> {
+        let Some((leader, _)) = self.find_leader() else { return BTreeMap::new() };
+        let commit =
+            send_request::<(LogId, Membership)>(&leader.address, operator, &Request::CommitBlank);
+        let blame_leader = |fault| BTreeMap::from_iter(leader.id.zip(Some(fault)));
+        let index = match async { timeout(PROBE_TIMEOUT, commit).await? }.await {
+            // A joint configuration also needs a majority of the old voters.
+            Ok(((_, membership), _)) if membership.get_joint_config().len() > 1 => {
+                return blame_leader("it has not finished a change of the replicas".to_owned());
+            }
+            Ok(((log_id, _), _)) => log_id.index,
+            Err(error) => return blame_leader(format!("it commits no entry: {error}")),
+        };
+        let tests = self.members.iter().map(async |member| {
+            Some((member.id?, find_fault(&member.address, operator, index).await?))
+        });
+        join_all(tests).await.into_iter().flatten().collect()
+    }
+}
+
+/// Returns why the replica at `address` could not stand in for another, given the committed entry `index`.
+async fn find_fault(address: &str, operator: &Identity, index: u64) -> Option<String> {
+    let applied = async {
+        while !fetch_status(address, operator).await.is_ok_and(|it| it.applied_index >= index) {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    if timeout(MAX_FOLLOWER_LAG, applied).await.is_err() {
+        return Some(format!(
+            "it has not stored a new entry within {} s",
+            MAX_FOLLOWER_LAG.as_secs()
+        ));
+    }
+    let probe = send_request::<BTreeSet<ReplicaId>>(address, operator, &Request::ProbeReplicas);
+    match async { timeout(PROBE_TIMEOUT, probe).await? }.await {
+        Ok((ids, _)) => (!ids.is_empty()).then(|| format!("it cannot connect to replicas {ids:?}")),
+        // Release 0.5 does not know the request, and an upgrade waits for this test after each replica.
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => None,
+        Err(error) => Some(error.to_string()),
+    }
+}
+
+/// Tells the replicas at `addresses` which of them answers where. They need that if a majority has moved.
+pub async fn announce_addresses(addresses: &[String], operator: &Identity) {
+    let calls = addresses.iter().map(async |address| {
+        Some((fetch_status(address, operator).await.ok()?.get_id()?, address.clone()))
+    });
+    let request = Request::TryAddresses(join_all(calls).await.into_iter().flatten().collect());
+    let calls = addresses
+        .iter()
+        .map(|it| timeout(CALL_TIMEOUT, send_request::<()>(it, operator, &request)));
+    // The caller notices a failure by the lack of a leader.
+    join_all(calls).await;
 }
 
 async fn send_request<T: DeserializeOwned>(

@@ -1,124 +1,160 @@
-//! The ledger's clock. It never runs faster than the boot-time clock, so a step of the system clock
-//! cannot end a dispute. It never goes back either: while it is ahead of the system clock, as after
-//! a correction, it runs at half speed. The one step that it follows is the setting of a system clock
-//! that was unset at the start.
+//! The ledger's clock. It follows the *reference*: the system clock of a single replica, or the time that the
+//! system clocks of a majority have reached. It never runs faster than the boot-time clock, and a step forward
+//! during a run always counts as a downtime, so no wrong system clock ends a dispute early. It never goes back
+//! either: while it is ahead of a corrected reference, it runs at half speed. Rule R7b.
 
 use std::time::Duration;
 
 use meshpay_base::Timestamp;
 use meshpay_ledger::LedgerTime;
-
-use super::ServerError;
-use meshpay_ledger::limits::MAX_CLOCK_JUMP;
+use meshpay_ledger::limits::{MAX_CLOCK_JUMP, MAX_IDLE_GAP};
 use meshpay_platform::system_clock::{get_boot_time, get_system_time};
+use tokio::sync::watch;
 
-/// A system clock that starts this far before the stored time counts as unset.
+/// A reference that starts this far before the stored time counts as unset.
 const MIN_UNSET_LAG: Duration = Duration::from_secs(24 * 60 * 60);
-
-/// How far the ledger's time may be behind the system clock and still count as exact.
+/// How far the ledger's time may be behind a system clock and still count as exact.
 const MAX_EXACT_LAG: Duration = Duration::from_secs(60 * 60);
+/// Two replicas' clocks agree if they differ by no more than this.
+pub(super) const MAX_REPLICA_SKEW: Duration = Duration::from_secs(5);
 
 pub(super) fn read_system_time() -> Timestamp {
     Timestamp(get_system_time().as_secs())
 }
 
-/// Two replicas' clocks agree if they differ by no more than this.
-pub(super) const MAX_REPLICA_SKEW: Duration = Duration::from_secs(5);
-
-/// What limits the step at the start of a [`Clock`].
+/// The latest time that the system clocks of a majority of the voters had reached at one boot time.
 #[derive(Clone, Copy)]
+pub(super) struct MajorityTime {
+    time: Duration,
+    read_at: Duration,
+}
+
+impl MajorityTime {
+    pub fn new(time: Timestamp) -> Self {
+        Self { time: Duration::from_secs(time.0), read_at: get_boot_time() }
+    }
+}
+
+/// What a [`Clock`] follows.
 pub(super) struct ClockOptions {
-    /// Whether the system clock may be more than [`MAX_CLOCK_JUMP`] ahead of the stored time.
+    /// Whether the clock may take one step of more than [`MAX_CLOCK_JUMP`].
     pub accepts_jump: bool,
-    /// The latest time that the system clocks of a majority of the voters have reached. Absent for a single replica.
-    pub majority_time: Option<Timestamp>,
+    /// `None` for a single replica.
+    pub majority_time: watch::Receiver<Option<MajorityTime>>,
+}
+
+/// The inputs of a [`Clock`] at one instant.
+#[derive(Clone, Copy)]
+struct Reading {
+    boot_time: Duration,
+    system_time: Duration,
+    reference: Duration,
+}
+
+impl Reading {
+    fn read_clocks(majority: Option<MajorityTime>) -> Self {
+        let (boot_time, system_time) = (get_boot_time(), get_system_time());
+        let majority_time = majority.map(|it| it.time + boot_time.saturating_sub(it.read_at));
+        // The own clock has the finer resolution.
+        let reference = majority_time.filter(|time| time.abs_diff(system_time) > MAX_REPLICA_SKEW);
+        Self { boot_time, system_time, reference: reference.unwrap_or(system_time) }
+    }
 }
 
 pub(super) struct Clock {
     /// Since the Unix epoch.
     time: Duration,
-    /// The boot time of the last reading.
-    read_at: Duration,
+    last_reading: Reading,
     /// What [`skip_to`](Self::skip_to) has added.
     skipped: Duration,
-    /// The part of the step to the system clock that [`ClockOptions::majority_time`] has prevented at the start.
-    majority_lag: Duration,
-    /// Whether the system clock was unset at the start, and has not reached `time` since.
-    is_system_clock_unset: bool,
+    /// Whether the reference was unset at the start, and has not reached `time` since.
+    is_reference_unset: bool,
     options: ClockOptions,
-    /// The sum of the steps to the system clock, in this run and all earlier ones.
+    /// The sum of the steps to the reference, in this run and all earlier ones.
     step_total_s: u64,
 }
 
 impl Clock {
-    /// Starts at the later of `stored` and the system clock, and adds that step to `step_total_s`. The step ends
-    /// at the time that the majority of the replicas' clocks has reached. Rule R7b.
-    pub fn start(
+    /// Starts at the later of `stored` and the reference, and adds that step to `step_total_s`.
+    pub fn start(stored: Timestamp, step_total_s: u64, options: ClockOptions) -> Self {
+        let reading = Reading::read_clocks(*options.majority_time.borrow());
+        Self::start_at(stored, step_total_s, options, reading)
+    }
+
+    fn start_at(
         stored: Timestamp,
         step_total_s: u64,
         options: ClockOptions,
-    ) -> Result<Self, ServerError> {
-        let system_time = get_system_time();
-        let system = Timestamp(system_time.as_secs());
-        check_jump(stored, system, options.accepts_jump)?;
-        let limit = options.majority_time.filter(|time| system - *time > MAX_REPLICA_SKEW);
-        let target = limit.map_or(system_time, |time| Duration::from_secs(time.0));
-        let time = target.max(Duration::from_secs(stored.0));
-        Ok(Self {
+        reading: Reading,
+    ) -> Self {
+        let time = Duration::from_secs(stored.0);
+        let mut clock = Self {
             time,
-            majority_lag: system_time.saturating_sub(time),
-            read_at: get_boot_time(),
+            last_reading: reading,
             skipped: Duration::ZERO,
-            is_system_clock_unset: stored - system > MIN_UNSET_LAG,
+            is_reference_unset: time.saturating_sub(reading.reference) > MIN_UNSET_LAG,
             options,
-            step_total_s: step_total_s.saturating_add(target.as_secs().saturating_sub(stored.0)),
-        })
+            step_total_s,
+        };
+        clock.step_to(reading.reference);
+        clock
     }
 
-    /// Whether the unset system clock of one of several replicas has been set. The step to it needs a new
-    /// [`ClockOptions::majority_time`].
-    pub fn needs_majority_time(&mut self) -> bool {
-        self.options.majority_time.is_some() && self.is_newly_set()
-    }
-
-    fn is_newly_set(&mut self) -> bool {
-        self.is_system_clock_unset && read_system_time() >= self.read_time()
-    }
-
-    /// Repeats the start once a single replica's unset system clock is set. Fails if the system clock is more than
-    /// [`MAX_CLOCK_JUMP`] ahead, apart from the lead that the start has accepted: only the operator can tell which of
-    /// the two is wrong.
-    pub fn check_system_clock(&mut self) -> Result<(), ServerError> {
-        if self.options.majority_time.is_none() && self.is_newly_set() {
-            *self = Self::start(self.read_time(), self.step_total_s, self.options)?;
-            return Ok(());
+    /// Ignores a `reference` beyond [`MAX_CLOCK_JUMP`]: only the operator can tell whether it is wrong, and a step
+    /// is irreversible. The time is then a lower bound.
+    fn step_to(&mut self, reference: Duration) {
+        let step = reference.saturating_sub(self.time);
+        if step <= MAX_CLOCK_JUMP || std::mem::take(&mut self.options.accepts_jump) {
+            let step_s = reference.as_secs().saturating_sub(self.time.as_secs());
+            (self.time, self.step_total_s) =
+                (self.time + step, self.step_total_s.saturating_add(step_s));
         }
-        check_jump(self.read_time() + self.majority_lag, read_system_time(), false)
     }
 
-    /// Whether the true time may be far after the last reading.
-    fn is_lower_bound(&self) -> bool {
-        self.is_system_clock_unset || get_system_time().saturating_sub(self.time) > MAX_EXACT_LAG
+    /// How far the time was behind the reference at the last reading.
+    pub fn get_lag(&self) -> Duration {
+        self.last_reading.reference.saturating_sub(self.time)
+    }
+
+    /// How far the time was ahead of the reference at the last reading.
+    pub fn get_lead(&self) -> Duration {
+        self.time.saturating_sub(self.last_reading.reference)
+    }
+
+    /// How far this replica's system clock was from the reference at the last reading.
+    pub fn get_skew(&self) -> Duration {
+        self.last_reading.system_time.abs_diff(self.last_reading.reference)
     }
 
     /// Reads the time of a log entry.
     pub fn read_ledger_time(&mut self) -> LedgerTime {
-        let now = self.read_time();
-        LedgerTime { now, step_total_s: self.step_total_s, is_lower_bound: self.is_lower_bound() }
+        let majority_time = *self.options.majority_time.borrow();
+        self.advance_time(Reading::read_clocks(majority_time))
     }
 
-    pub fn read_time(&mut self) -> Timestamp {
-        let previous = std::mem::replace(&mut self.read_at, get_boot_time());
-        self.advance(self.read_at - previous, get_system_time())
-    }
-
-    fn advance(&mut self, elapsed: Duration, system_time: Duration) -> Timestamp {
-        let [min, max] = [elapsed / 2, elapsed].map(|step| self.time.saturating_add(step));
+    fn advance_time(&mut self, reading: Reading) -> LedgerTime {
+        let Reading { boot_time, system_time, reference } = reading;
+        let elapsed = boot_time - std::mem::replace(&mut self.last_reading, reading).boot_time;
+        // No step can have caused a larger lead, so that reference is unset, and half speed would only add a lag.
+        let min_step = if self.get_lead() > MAX_CLOCK_JUMP { elapsed } else { elapsed / 2 };
+        let [min, max] = [min_step, elapsed].map(|step| self.time.saturating_add(step));
         // The margin keeps the jitter between the two clocks from adding up.
         let target =
-            system_time.saturating_add(self.skipped).saturating_add(Duration::from_millis(100));
+            reference.saturating_add(self.skipped).saturating_add(Duration::from_millis(100));
         self.time = target.clamp(min, max);
-        Timestamp(self.time.as_secs())
+        let is_newly_set = self.is_reference_unset && reference >= self.time;
+        // A shorter step is no downtime, so a fast reference could repeat it to shorten a dispute window.
+        if is_newly_set || self.get_lag().as_secs() > MAX_IDLE_GAP.as_secs() {
+            self.is_reference_unset = false;
+            self.step_to(reference);
+        }
+        let is_behind = system_time.max(reference).saturating_sub(self.time) > MAX_EXACT_LAG;
+        LedgerTime {
+            now: Timestamp(self.time.as_secs()),
+            step_total_s: self.step_total_s,
+            is_lower_bound: self.is_reference_unset || is_behind,
+            has_pending_jump: self.get_lag() > MAX_CLOCK_JUMP,
+        }
     }
 
     /// A test control: jumps forward to `time`, and runs on at full speed.
@@ -128,25 +164,73 @@ impl Clock {
     }
 }
 
-fn check_jump(stored: Timestamp, system: Timestamp, accepts_jump: bool) -> Result<(), ServerError> {
-    if system - stored > MAX_CLOCK_JUMP && !accepts_jump {
-        return Err(ServerError::ClockJump { stored, system });
-    }
-    Ok(())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    const STORED_H: u64 = 500_000;
+    const MAX_JUMP_H: u64 = MAX_CLOCK_JUMP.as_secs() / 3600;
+
+    fn create_reading(uptime_h: u64, reference_h: u64) -> Reading {
+        let reference = Duration::from_hours(reference_h);
+        Reading { boot_time: Duration::from_hours(uptime_h), system_time: reference, reference }
+    }
+
+    fn start_clock(reference_h: u64, accepts_jump: bool) -> Clock {
+        let options = ClockOptions { accepts_jump, majority_time: watch::channel(None).1 };
+        Clock::start_at(Timestamp(STORED_H * 3600), 0, options, create_reading(0, reference_h))
+    }
+
+    /// Returns the hours since the stored time, and whether they are a lower bound.
+    fn read_hours(clock: &mut Clock, uptime_h: u64, reference_h: u64) -> (u64, bool) {
+        let time = clock.advance_time(create_reading(uptime_h, reference_h));
+        (time.now.0 / 3600 - STORED_H, time.is_lower_bound)
+    }
+
     #[test]
-    fn clock_returns_to_a_corrected_system_clock_and_follows_no_step() {
-        let hours = |count: u64| Duration::from_secs(count * 3600);
-        let options = ClockOptions { accepts_jump: true, majority_time: None };
-        let mut clock =
-            Clock { time: hours(102), ..Clock::start(Timestamp(0), 0, options).unwrap() };
-        let times =
-            [102, 104, 106, 5000].map(|system| clock.advance(hours(2), hours(system)).0 / 3600);
-        assert_eq!(times, [103, 104, 106, 108]);
+    fn clock_returns_to_a_corrected_reference_at_half_speed() {
+        let mut clock = start_clock(STORED_H - 2, false);
+        let times = [2, 4, 6, 8].map(|it| read_hours(&mut clock, it, STORED_H - 2 + it).0);
+        assert_eq!(times, [1, 2, 4, 6]);
+    }
+
+    #[test]
+    fn clock_has_the_true_time_after_ten_days_whatever_its_reference_was_at_the_start() {
+        for start_h in [0, STORED_H - 2, STORED_H, STORED_H + 240, 2 * STORED_H] {
+            for uptime_h in [0, 1, 24 * 20] {
+                let mut clock = start_clock(start_h, false);
+                read_hours(&mut clock, uptime_h, start_h + uptime_h);
+                let true_h = 240 + uptime_h;
+                assert_eq!(read_hours(&mut clock, uptime_h, STORED_H + true_h), (true_h, false));
+            }
+        }
+    }
+
+    #[test]
+    fn step_beyond_the_limit_needs_the_option_which_covers_one() {
+        let jump_h = MAX_JUMP_H + 1;
+        assert_eq!(
+            read_hours(&mut start_clock(STORED_H + jump_h, false), 1, STORED_H + jump_h + 1),
+            (1, true)
+        );
+        let mut clock = start_clock(STORED_H, true);
+        assert_eq!(read_hours(&mut clock, 0, STORED_H + jump_h), (jump_h, false));
+        assert_eq!(read_hours(&mut clock, 0, STORED_H + 2 * jump_h), (jump_h, true));
+    }
+
+    #[test]
+    fn fast_reference_gains_time_only_in_gaps_that_count_as_downtimes() {
+        for step_s in [1, 59, 3600, 7199, 7200, 7201, 86_400] {
+            let mut clock = start_clock(STORED_H, false);
+            let (mut reading, mut previous) = (clock.last_reading, Timestamp(STORED_H * 3600));
+            for _ in 0..10_000 {
+                reading.boot_time += Duration::from_secs(1);
+                reading.reference += Duration::from_secs(1 + step_s);
+                let now = clock.advance_time(reading).now;
+                let gap = now - std::mem::replace(&mut previous, now);
+                assert!(gap == Duration::from_secs(1) || gap > MAX_IDLE_GAP, "{gap:?}");
+            }
+            assert!(clock.get_lag() <= MAX_IDLE_GAP);
+        }
     }
 }

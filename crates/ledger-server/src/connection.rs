@@ -8,6 +8,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{sleep, timeout};
 
+use crate::limits::ConnectionLimits;
 use crate::peer::channel::{Channel, MARKER};
 use crate::peer::handler::PeerConnection;
 use crate::replica::Replica;
@@ -22,11 +23,16 @@ use meshpay_ledger::limits::{
 pub(super) struct Resources {
     byte_budget: Semaphore,
     overload: Notify,
+    forwarding_connections: Arc<Semaphore>,
 }
 
 impl Resources {
-    pub fn new() -> Self {
-        Self { byte_budget: Semaphore::new(MAX_BUFFERED_BYTES), overload: Notify::new() }
+    pub fn new(limits: ConnectionLimits) -> Self {
+        Self {
+            byte_budget: Semaphore::new(MAX_BUFFERED_BYTES),
+            overload: Notify::new(),
+            forwarding_connections: Arc::new(Semaphore::new(limits.incoming_forward_count)),
+        }
     }
 
     /// Closes each connection that has waited for its client for [`OVERLOAD_TRANSFER_TIMEOUT`].
@@ -63,7 +69,7 @@ impl Resources {
     }
 }
 
-/// Serves a client's `stream`, or returns it if it comes from a holder of the ledger's key. An error
+/// Serves the first request of `stream`, and returns it if it comes from a holder of the ledger's key. An error
 /// only means that the other end is gone or too slow, or that the server is overloaded.
 pub(super) async fn serve(
     stream: TcpStream,
@@ -77,7 +83,12 @@ pub(super) async fn serve(
     }
     let (channel, source_id, hello) =
         resources.await_transfer(Channel::accept(stream, &replica.identity)).await?;
-    Ok(Some(PeerConnection { channel, source_id, hello }))
+    if let Some(hello) = &hello {
+        replica.handle_hello(source_id, hello).await?;
+    }
+    let mut connection =
+        PeerConnection::new(channel, hello, resources.forwarding_connections.clone());
+    Ok(connection.serve_request(&replica).await?.then_some(connection))
 }
 
 async fn serve_client(

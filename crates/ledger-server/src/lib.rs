@@ -27,7 +27,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use meshpay_base::Timestamp;
 use meshpay_protocol::codec::DecodeError;
 use meshpay_protocol::ledger::Revision;
 use meshpay_protocol::{Identity, NodeKey};
@@ -35,12 +34,13 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::JoinSet;
 
 use self::key_file::KeyFileError;
-use self::peer::handler::serve_peer;
+use self::limits::{ConnectionLimits, MIN_OPEN_FILE_LIMIT};
+use self::peer::handler::PeerConnection;
 pub use self::peer::messages::{ReplicaStatus, Role};
 pub use self::raft_types::ReplicaId;
 use self::replica::Replica;
 use self::storage::Storage;
-use meshpay_ledger::limits::{MAX_CONNECTION_COUNT, OVERLOAD_TRANSFER_TIMEOUT};
+use meshpay_ledger::limits::OVERLOAD_TRANSFER_TIMEOUT;
 
 /// Every node of a town may connect at once when the internet returns.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -56,7 +56,7 @@ pub struct ServerConfig {
     pub listen_address: SocketAddr,
     /// Whether the operator may advance the clock.
     pub has_test_controls: bool,
-    /// Whether to start when the system clock is further ahead of the stored time than
+    /// Whether the ledger's time follows a system clock that is further ahead than
     /// [`MAX_CLOCK_JUMP`](meshpay_ledger::limits::MAX_CLOCK_JUMP).
     pub accepts_clock_jump: bool,
     /// Whether the operator states that the database is old or missing, so that it needs a recovery.
@@ -121,13 +121,11 @@ pub enum ServerError {
     /// The stored amounts do not add up to the sum of all deposits.
     #[error("the stored money does not add up: {0:?}")]
     Unbalanced(meshpay_ledger::Audit),
-    /// The system clock is far ahead of the stored time.
+    /// The hard limit of open files is below [`MIN_OPEN_FILE_LIMIT`].
     #[error(
-        "the system clock ({} s) is {} days after the stored time ({} s), and the ledger's time \
-         never decreases; correct the clock or pass --accept-clock-jump",
-        system.0, (*system - *stored).as_secs() / 86_400, stored.0
+        "the limit of open files (ulimit -n) is {limit}, and a replica needs {MIN_OPEN_FILE_LIMIT}"
     )]
-    ClockJump { stored: Timestamp, system: Timestamp },
+    OpenFileLimit { limit: usize },
     /// The socket cannot be bound.
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: SocketAddr, cause: io::Error },
@@ -158,9 +156,10 @@ impl Server {
     }
 
     /// Creates or loads the replica, which blocks the calling thread, and binds the sockets. A single
-    /// replica is ready to serve on return. A member of a cluster first needs [`run`](Self::run).
+    /// replica is ready to serve on return. One that knows other replicas first needs [`run`](Self::run).
     pub async fn bind(config: ServerConfig) -> Result<Self, ServerError> {
-        let directory = &config.data_directory;
+        let (directory, limits) =
+            (&config.data_directory, ConnectionLimits::reserve_descriptors()?);
         let is_new = match &config.join_key_file {
             Some(path) => creation::create_member_if_missing(directory, path).map(|()| false)?,
             None => creation::create_if_missing(directory, &rand::random())?,
@@ -175,11 +174,11 @@ impl Server {
         };
         let (listener, address) = bind(config.listen_address)?;
         let metrics_listener = config.metrics_address.map(bind).transpose()?;
-        let replica = Arc::new(Replica::new(config, identity, storage));
+        let replica = Arc::new(Replica::new(config, identity, storage, limits));
         let replica_task = JoinSet::from_iter([replica.clone().run()]);
         let mut server =
             Self { listener, address, metrics_listener, replica, replica_task, is_new };
-        if server.replica.is_single() && server.replica.config.join_key_file.is_none() {
+        if server.replica.was_alone_at_boot && server.replica.config.join_key_file.is_none() {
             tokio::select! {
                 () = server.replica.wait_until_leading() => {}
                 error = wait_for_failure(&mut server.replica_task) => {
@@ -221,7 +220,8 @@ impl Server {
         mut self,
         shutdown: impl Future<Output = ()>,
     ) -> Result<(), ServerError> {
-        let resources = Arc::new(connection::Resources::new());
+        let limits = self.replica.limits;
+        let resources = Arc::new(connection::Resources::new(limits));
         let mut eviction_timer = tokio::time::interval(OVERLOAD_TRANSFER_TIMEOUT / 10);
         eviction_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         // Only `connections` counts against the limit, so clients cannot displace a connected replica.
@@ -236,14 +236,14 @@ impl Server {
                 () = &mut shutdown => break Ok(()),
                 Some(result) = connections.join_next() => {
                     if let Ok(Ok(Some(connection))) = result {
-                        services.spawn(serve_peer(connection, self.replica.clone()));
+                        services.spawn(PeerConnection::serve_requests(connection, self.replica.clone()));
                     }
                 }
                 Some(_) = services.join_next() => {}
-                _ = eviction_timer.tick(), if connections.len() >= MAX_CONNECTION_COUNT => {
+                _ = eviction_timer.tick(), if connections.len() >= limits.client_count => {
                     resources.evict_stalled_connections();
                 }
-                accepted = self.listener.accept(), if connections.len() < MAX_CONNECTION_COUNT => {
+                accepted = self.listener.accept(), if connections.len() < limits.client_count => {
                     let Ok((stream, _)) = accepted else {
                         tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                         continue;

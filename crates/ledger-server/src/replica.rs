@@ -1,8 +1,10 @@
 //! One running replica: it catches up, runs Raft, and executes requests while it leads.
 
 mod catch_up;
+mod compaction;
 mod leader;
 mod membership;
+mod reachability;
 mod routing;
 
 use std::collections::BTreeMap;
@@ -10,7 +12,6 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, Weak, mpsc};
 use std::time::{Duration, Instant};
 
-use meshpay_base::Timestamp;
 use meshpay_platform::resolver::{LOOKUP_INTERVAL, get_resolver};
 use meshpay_protocol::Identity;
 use openraft::async_runtime::WatchReceiver;
@@ -18,7 +19,9 @@ use openraft::{Instant as _, RaftMetrics, SnapshotPolicy};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::clock::read_system_time;
+use self::compaction::KEPT_ENTRY_COUNT;
+use self::reachability::Reachability;
+use crate::limits::ConnectionLimits;
 use crate::metrics::Metrics;
 use crate::peer::messages::{Hello, Position, ReplicaStatus, Role};
 use crate::peer::network::{CALL_TIMEOUT, ChannelPool, Network, Peer};
@@ -30,9 +33,8 @@ use crate::{ServerConfig, ServerError};
 const HEARTBEAT_INTERVAL_MS: u64 = 100;
 /// A follower starts an election after the maximum plus a random value of this range.
 const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 500..800;
-/// The entries between two purges of the log, and those that a purge leaves. A replica that lacks an
-/// older entry gets a snapshot.
-const KEPT_ENTRY_COUNT: u64 = 1000;
+/// A follower that lacks an entry which was committed this long ago is catching up.
+pub(crate) const MAX_FOLLOWER_LAG: Duration = Duration::from_secs(3);
 /// How long a replica stays below its floor without a leader before it catches up again.
 const FLOOR_TIMEOUT: Duration = Duration::from_secs(8);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -42,8 +44,10 @@ pub(crate) struct Replica {
     pub identity: Identity,
     pub storage: Storage,
     pub metrics: Metrics,
+    pub limits: ConnectionLimits,
+    /// Whether the stored membership had no other replica, not even a learner, when the process started.
+    pub was_alone_at_boot: bool,
     boot_id: u64,
-    boot_time: Timestamp,
     /// Absent while the replica waits for its floor.
     session: Mutex<Option<Arc<Session>>>,
     /// The queue of the worker, while this replica leads.
@@ -51,10 +55,15 @@ pub(crate) struct Replica {
     /// The newest membership that another replica has reported.
     reported_membership: Mutex<Membership>,
     pools: Mutex<BTreeMap<(ReplicaId, String), Arc<ChannelPool>>>,
+    reachability: Mutex<Reachability>,
+    /// When the leader had committed no entry that this replica now lacks.
+    caught_up_at: Mutex<Option<Instant>>,
     /// Why the replica must stop, as found by a connection.
     failure: watch::Sender<Option<String>>,
     membership_lock: tokio::sync::Mutex<()>,
+    /// Requests that wait for a leader. They leave connections free for the replicas that must elect one.
     waiting_requests: Semaphore,
+    forwarded_requests: Semaphore,
     large_requests: Arc<Semaphore>,
 }
 
@@ -82,21 +91,30 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Replica {
-    pub fn new(config: ServerConfig, identity: Identity, storage: Storage) -> Self {
+    pub fn new(
+        config: ServerConfig,
+        identity: Identity,
+        storage: Storage,
+        limits: ConnectionLimits,
+    ) -> Self {
         Self {
+            was_alone_at_boot: storage.get_metadata().get_membership().nodes().count() == 1,
+            limits,
             config,
             identity,
             storage,
             metrics: Metrics::default(),
             boot_id: rand::random(),
-            boot_time: read_system_time(),
             session: Mutex::default(),
             jobs: watch::Sender::default(),
             reported_membership: Mutex::default(),
             pools: Mutex::default(),
+            reachability: Mutex::default(),
+            caught_up_at: Mutex::default(),
             failure: watch::Sender::default(),
             membership_lock: tokio::sync::Mutex::default(),
-            waiting_requests: Semaphore::new(routing::MAX_WAITING_REQUEST_COUNT),
+            waiting_requests: Semaphore::new(limits.client_count / 2),
+            forwarded_requests: Semaphore::new(limits.outgoing_forward_count),
             large_requests: Arc::new(Semaphore::new(routing::MAX_LARGE_REQUEST_COUNT)),
         }
     }
@@ -157,11 +175,22 @@ impl Replica {
         let raft = Raft::new(id, Arc::new(build_raft_config()), network, log, state_machine).await;
         let session = Arc::new(Session { raft: raft.map_err(io::Error::other)?, floor });
         *lock(&self.session) = Some(session.clone());
-        if self.is_single() {
+        if self.is_single() && self.has_reached_floor(&session) {
             session.raft.trigger().elect(false).await.map_err(io::Error::other)?;
         }
+        tokio::select! {
+            result = self.follow_or_lead(&session) => result,
+            result = self.compact_log(&session) => result,
+            never = self.monitor_reachability(&session) => match never {},
+            never = self.monitor_leadership(&session) => match never {},
+            never = self.finish_membership_changes(&session) => match never {},
+        }
+    }
+
+    /// Returns `Ok` if the replica must catch up again.
+    async fn follow_or_lead(self: &Arc<Self>, session: &Session) -> io::Result<()> {
         let mut progressed_at = Instant::now();
-        let mut leader_id = None;
+        let (mut leader_id, mut awaited_commit) = (None, None);
         loop {
             let (metrics, metadata) = (session.get_raft_metrics(), self.storage.get_metadata());
             // Unlike the metrics, a call also reports a panic of Raft.
@@ -170,15 +199,27 @@ impl Replica {
                 && !self.is_single()
             {
                 tracing::info!(
-                    replica = id,
+                    replica = metrics.id,
                     leader = leader_id,
                     term = metrics.current_term,
                     "the leader has changed"
                 );
             }
-            if metadata.get_end_log_id() >= floor {
+            if has_recent_leader(&metrics) {
+                let (log_id, reported_at) =
+                    *awaited_commit.get_or_insert((metrics.cluster_committed, Instant::now()));
+                if metadata.get_end_log_id() >= log_id {
+                    *lock(&self.caught_up_at) = Some(reported_at);
+                    awaited_commit = None;
+                }
+            }
+            if self.has_reached_floor(session) {
+                // An image from before a growth makes a sole voter, which elects itself without a request. Rule R5b.
+                if !session.raft.runtime_config().is_elect_enabled() {
+                    session.raft.runtime_config().elect(true);
+                }
                 if session.raft.is_leader() {
-                    self.lead(&session).await?;
+                    self.lead(session).await?;
                 } else if !self.is_single() && !self.storage.is_ready_to_lead() {
                     self.storage.run_blocking(Storage::prepare_to_lead).await?;
                 }
@@ -197,10 +238,14 @@ impl Replica {
         lock(&self.session).clone().ok_or_else(|| io::Error::other("this replica is catching up"))
     }
 
-    /// Whether this replica is the cluster's only voter.
-    pub fn is_single(&self) -> bool {
-        let metadata = self.storage.get_metadata();
-        metadata.get_replica_id().is_some_and(|id| is_sole_voter(metadata.get_membership(), id))
+    fn has_reached_floor(&self, session: &Session) -> bool {
+        self.storage.get_metadata().get_end_log_id() >= session.floor
+    }
+
+    /// Whether this replica is the only voter of the newest membership.
+    fn is_single(&self) -> bool {
+        let id = self.storage.get_metadata().get_replica_id();
+        id.is_some_and(|id| is_sole_voter(&self.get_newest_membership(), id))
     }
 
     /// Waits until this replica executes requests.
@@ -240,9 +285,14 @@ impl Replica {
             return Ok(());
         }
         // A cluster never shrinks to one voter, and its first replica stores the growth before any other.
-        // A sole voter elects itself without any request, so no floor could stop it.
+        // A log that this replica may have continued alone cannot be joined with the cluster's.
         let has_grown = hello.membership.voter_ids().any(|id| id != target.replica_id);
-        if has_grown && self.is_single() {
+        let may_have_led = self.was_alone_at_boot
+            || self.get_session().is_ok_and(|session| self.has_reached_floor(&session));
+        if has_grown
+            && may_have_led
+            && is_sole_voter(self.storage.get_metadata().get_membership(), target.replica_id)
+        {
             let message = "the database is from before the cluster grew. Start this replica with --join on an empty --data-dir";
             self.failure.send_replace(Some(message.to_owned()));
             return Err(io::Error::other(message));
@@ -273,8 +323,7 @@ impl Replica {
     pub fn get_status(&self) -> ReplicaStatus {
         let metadata = self.storage.get_metadata();
         let session = self.get_session().ok();
-        let session =
-            session.filter(|it| metadata.get_end_log_id() >= it.floor && !metadata.is_disk_suspect);
+        let session = session.filter(|it| self.has_reached_floor(it) && !metadata.is_disk_suspect);
         let role = match (metadata.get_replica_id(), session.map(|it| it.get_raft_metrics())) {
             (None, _) => Role::Empty,
             (_, None) => Role::CatchingUp,
@@ -283,10 +332,14 @@ impl Replica {
             }
             _ if self.jobs.borrow().strong_count() > 0 => Role::Leader,
             (Some(id), Some(metrics))
-                if metrics.current_leader.is_some_and(|it| it != id)
-                    && has_recent_leader(&metrics) =>
+                if metrics.current_leader.is_some_and(|it| {
+                    it != id && !self.list_unreachable_replicas().contains(&it)
+                }) && has_recent_leader(&metrics) =>
             {
-                Role::Follower
+                match *lock(&self.caught_up_at) {
+                    Some(time) if time.elapsed() < MAX_FOLLOWER_LAG => Role::Follower,
+                    _ => Role::CatchingUp,
+                }
             }
             _ => Role::Candidate,
         };
@@ -318,7 +371,10 @@ fn build_raft_config() -> openraft::Config {
         enable_pre_vote: Some(true),
         enable_leader_restore: Some(false),
         snapshot_policy: SnapshotPolicy::LogsSinceLast(KEPT_ENTRY_COUNT),
-        max_in_snapshot_log_to_keep: KEPT_ENTRY_COUNT,
+        // `compact_log` purges instead.
+        max_in_snapshot_log_to_keep: u64::MAX,
+        // Until the log has reached its floor.
+        enable_elect: false,
         ..Default::default()
     };
     config.validate().expect("the constants are consistent")

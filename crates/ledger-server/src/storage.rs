@@ -10,6 +10,7 @@ mod state_machine;
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 
@@ -52,6 +53,8 @@ struct Shared {
     /// uses it as its working copy, and until it is loaded again.
     standby: Mutex<Option<LedgerState>>,
     staging_lock: Arc<tokio::sync::Mutex<()>>,
+    /// The size of the entries that this process has appended to the log.
+    appended_bytes: AtomicU64,
     /// The first failure of [`Storage::run_blocking`]. openraft reports only its text.
     failure: Mutex<Option<ServerError>>,
 }
@@ -73,6 +76,7 @@ impl Storage {
             copy_marker: Mutex::default(),
             standby: Mutex::default(),
             staging_lock: Arc::default(),
+            appended_bytes: AtomicU64::default(),
             failure: Mutex::default(),
         }));
         let state = storage.read_state()?;

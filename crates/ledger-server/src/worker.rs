@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use meshpay_ledger::limits::MAX_CLOCK_JUMP;
 use meshpay_ledger::wire::{Command, CommandRequest, CommandResponse, Reply, Request, Response};
 use meshpay_ledger::{
     LedgerState, LogEntry, Operation, OperationResult, RequestError, UnsignedView, VerifiedRequest,
@@ -15,7 +16,7 @@ use meshpay_protocol::{Identity, NodeKey};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::oneshot;
 
-use crate::clock::{Clock, ClockOptions, read_system_time};
+use crate::clock::{Clock, ClockOptions};
 use crate::raft_types::EncodedRecord;
 use crate::request::{Answer, AuthenticRequest, Job, encode_response};
 use crate::revision_file::RevisionFile;
@@ -31,13 +32,16 @@ const MAX_BATCH_BYTES: usize = 16 << 20;
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(250);
 /// The worker seals a larger answer itself, so that its cost counts against the requester's share.
 const MAX_UNSEALED_BYTES: usize = 16 << 10;
-const MIN_REPORTED_OFFSET_S: u64 = 30;
+const MIN_REPORTED_OFFSET: Duration = Duration::from_secs(30);
+const CLOCK_WARNING_INTERVAL: Duration = Duration::from_secs(60 * 60);
 
 /// The result of one batch. Nothing of it may leave the process before `records` are committed.
 pub(crate) struct ExecutedBatch {
     /// They include the time, so that no signed time is ever followed by an earlier one.
     pub records: Vec<EncodedRecord>,
     pub revision: Option<Revision>,
+    /// How far the ledger's time is behind the replicas' system clocks.
+    pub clock_lag: Duration,
     pub answers: Vec<(oneshot::Sender<Answer>, Answer)>,
 }
 
@@ -51,6 +55,7 @@ pub(crate) struct Worker {
     requesters: BTreeSet<NodeKey>,
     /// The running recovery that the log has reported.
     logged_epoch: Option<Epoch>,
+    clock_warned_at: Option<Instant>,
 }
 
 impl Worker {
@@ -62,7 +67,7 @@ impl Worker {
         is_copy: bool,
         clock_options: ClockOptions,
     ) -> Result<Self, ServerError> {
-        let clock = Clock::start(ledger.get_time(), ledger.get_step_total_s(), clock_options)?;
+        let clock = Clock::start(ledger.get_time(), ledger.get_step_total_s(), clock_options);
         let mut worker = Self {
             identity: identity.clone(),
             ledger,
@@ -71,24 +76,9 @@ impl Worker {
             has_test_controls: config.has_test_controls,
             requesters: BTreeSet::new(),
             logged_epoch: None,
+            clock_warned_at: None,
         };
         worker.start_run(config, is_copy)?;
-        if let lead_s @ MIN_REPORTED_OFFSET_S.. =
-            (worker.ledger.get_time() - read_system_time()).as_secs()
-        {
-            tracing::warn!(
-                "the stored time is {lead_s} s after the system clock. The ledger's time never goes \
-                 back, so it runs at half speed until they agree. Check the system clock."
-            );
-        }
-        if let lag_s @ MIN_REPORTED_OFFSET_S.. =
-            (read_system_time() - worker.ledger.get_time()).as_secs()
-        {
-            tracing::warn!(
-                "the system clock is {lag_s} s ahead of the other replicas' clocks, which the ledger's \
-                 time follows. Check the clock of every replica."
-            );
-        }
         Ok(worker)
     }
 
@@ -112,14 +102,13 @@ impl Worker {
         RevisionFile::open(&self.data_directory)
     }
 
-    /// Sends one batch to `batches` for each value in `slots`. Returns when any channel is closed, or
-    /// when the clock needs a new start.
+    /// Sends one batch to `batches` for each value in `slots`. Returns when any channel is closed.
     pub fn run(
         mut self,
         queue: &Receiver<Job>,
         slots: &Receiver<()>,
         batches: &UnboundedSender<ExecutedBatch>,
-    ) -> Result<(), ServerError> {
+    ) {
         let mut scheduler = Scheduler::default();
         while slots.recv().is_ok() {
             let timeout = if scheduler.is_empty() { IDLE_COMMIT_INTERVAL } else { Duration::ZERO };
@@ -128,10 +117,6 @@ impl Worker {
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => break,
             }
-            if self.clock.needs_majority_time() {
-                break;
-            }
-            self.clock.check_system_clock()?;
             self.apply_operation(Operation::Tick).expect("Tick cannot fail");
             let (mut answers, mut byte_count, mut duration) = (Vec::new(), 0, Duration::ZERO);
             while byte_count <= MAX_BATCH_BYTES && duration < MAX_BATCH_DURATION {
@@ -147,7 +132,6 @@ impl Worker {
                 break;
             }
         }
-        Ok(())
     }
 
     fn schedule_job(&self, scheduler: &mut Scheduler, job: Job) {
@@ -166,14 +150,46 @@ impl Worker {
         self.logged_epoch = epoch;
     }
 
+    fn log_clock_offset(&mut self) {
+        if self.clock_warned_at.is_some_and(|time| time.elapsed() < CLOCK_WARNING_INTERVAL) {
+            return;
+        }
+        let (lag, lead, skew) =
+            (self.clock.get_lag(), self.clock.get_lead(), self.clock.get_skew());
+        if lag > MAX_CLOCK_JUMP {
+            tracing::warn!(
+                "the system clock is {} days after the ledger's time, which does not follow such a step because it \
+                 never goes back. Correct the clock or, if it is right, restart with --accept-clock-jump",
+                lag.as_secs() / 86_400
+            );
+        } else if skew >= MIN_REPORTED_OFFSET {
+            tracing::warn!(
+                "the system clock differs by {} s from the other replicas' clocks, which the ledger's time follows. \
+                 Check the clock of every replica",
+                skew.as_secs()
+            );
+        } else if lead >= MIN_REPORTED_OFFSET {
+            tracing::warn!(
+                "the stored time is {} s after the system clock, and the ledger's time never goes back. Check the \
+                 system clock",
+                lead.as_secs()
+            );
+        } else {
+            return;
+        }
+        self.clock_warned_at = Some(Instant::now());
+    }
+
     /// Takes the changes since the previous batch.
     pub fn finish_batch(
         &mut self,
         answers: Vec<(oneshot::Sender<Answer>, Answer)>,
     ) -> ExecutedBatch {
         self.log_recovery();
+        self.log_clock_offset();
         let records = EncodedRecord::encode_all(&self.ledger.take_changes());
-        ExecutedBatch { records, revision: self.ledger.get_revision(), answers }
+        let (revision, clock_lag) = (self.ledger.get_revision(), self.clock.get_lag());
+        ExecutedBatch { records, revision, clock_lag, answers }
     }
 
     fn answer_request(&mut self, request: &AuthenticRequest) -> Answer {

@@ -10,7 +10,7 @@ use meshpay_ledger::limits::MAX_REQUEST_BYTES;
 use meshpay_ledger::provision::{ChannelPlan, Town};
 use meshpay_ledger::wire::recovery::{RecoveryCommand, RecoveryStep};
 use meshpay_ledger::wire::{Command, Deposit, DepositId, Reply, Response, WIRE_VERSION};
-use meshpay_ledger::{Client, ClientError, Ledger, RequestError};
+use meshpay_ledger::{Client, ClientError, Ledger, RecoveryError, RequestError};
 use meshpay_ledger_server::{Server, ServerConfig, ServerError, key_file};
 use meshpay_protocol::codec::{decode_versioned, encode, encode_versioned};
 use meshpay_protocol::ledger::{Action, LedgerStatus, Signed, Submission, SyncNonce, SyncRequest};
@@ -210,23 +210,55 @@ async fn database_needs_its_own_key_and_one_process() {
     assert!(matches!(Server::bind(config).await, Err(ServerError::ForeignDatabase { .. })));
 }
 
-#[tokio::test]
-async fn start_after_a_clock_jump_needs_the_flag() {
-    let directory = tempfile::tempdir().unwrap();
-    let identity = Server::initialize(directory.path(), &[1; 32]).unwrap();
+fn create_database_of_1970(directory: &Path) {
+    let identity = Server::initialize(directory, &[1; 32]).unwrap();
     let (key, header_at_epoch) = Ledger::new(identity).take_changes().remove(0);
-    let database = redb::Database::create(directory.path().join("ledger.redb")).unwrap();
+    let database = redb::Database::create(directory.join("ledger.redb")).unwrap();
     let transaction = database.begin_write().unwrap();
     let mut table =
         transaction.open_table(redb::TableDefinition::<&[u8], &[u8]>::new("records")).unwrap();
     table.insert(&encode(&key)[..], &header_at_epoch.encode()[..]).unwrap();
     drop(table);
     transaction.commit().unwrap();
-    drop(database);
+}
 
-    let config = build_config(directory.path());
-    assert!(matches!(Server::bind(config.clone()).await, Err(ServerError::ClockJump { .. })));
-    assert!(Server::bind(ServerConfig { accepts_clock_jump: true, ..config }).await.is_ok());
+#[tokio::test]
+async fn time_follows_a_clock_jump_only_with_the_flag() {
+    let directory = tempfile::tempdir().unwrap();
+    create_database_of_1970(directory.path());
+    for accepts_clock_jump in [false, true] {
+        let config = ServerConfig { accepts_clock_jump, ..build_config(directory.path()) };
+        let server = RunningServer::start(config).await;
+        let time = server.client.audit(&server.operator).await.unwrap().time;
+        assert_eq!(time > Timestamp(86_400), accepts_clock_jump, "{time:?}");
+        server.stop().await;
+    }
+}
+
+/// With its backup's time, the recovery would hold none of the locks that the lost records have decided.
+#[tokio::test]
+async fn recovery_of_a_very_old_database_ends_only_at_the_true_time() {
+    let directory = tempfile::tempdir().unwrap();
+    create_database_of_1970(directory.path());
+    for accepts_clock_jump in [false, true] {
+        let has_old_database = !accepts_clock_jump;
+        let config =
+            ServerConfig { accepts_clock_jump, has_old_database, ..build_config(directory.path()) };
+        let server = RunningServer::start(config).await;
+        let send_command = |it| server.client.send_command(&server.operator, Command::Recovery(it));
+        let Ok(Reply::Recovery(Some(status))) = send_command(RecoveryCommand::GetStatus).await
+        else {
+            panic!("no recovery has started")
+        };
+        let step = RecoveryStep::End { skips_unheard: true };
+        let result = send_command(RecoveryCommand::Apply { epoch: status.epoch, step }).await;
+        if accepts_clock_jump {
+            assert!(result.is_ok() && status.start_time > Timestamp(86_400), "{result:?}");
+        } else {
+            assert_rejected(result, &RequestError::Recovery(RecoveryError::ClockJump));
+        }
+        server.stop().await;
+    }
 }
 
 /// An earlier release does not know the log, whose entries would later overwrite its changes.

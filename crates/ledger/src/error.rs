@@ -139,6 +139,11 @@ pub enum RecoveryError {
         "the ledger has no account, and no wallet has returned a statement; let the wallets sync, or pass --without-unheard"
     )]
     NoAccounts,
+    /// The ledger's time may be too early to tell which locks the lost records can have decided.
+    #[error(
+        "the system clock is more than 14 days after the ledger's time; correct the clock or, if it is right, restart the ledger with --accept-clock-jump"
+    )]
+    ClockJump,
 }
 
 /// Why an action had no effect.

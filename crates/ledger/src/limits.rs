@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use meshpay_protocol::limits::CLOCK_TOLERANCE;
+
 /// Actions of one sync that the ledger applies. It rejects the rest.
 pub const MAX_ACTION_COUNT: usize = 16_384;
 /// Unanswered proposals of one account. A further one is rejected.
@@ -29,8 +31,10 @@ pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
 pub const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Replaces [`TRANSFER_TIMEOUT`] at [`MAX_CONNECTION_COUNT`] or [`MAX_BUFFERED_BYTES`].
 pub const OVERLOAD_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
-/// How far the system clock may be ahead of the stored time when the server starts.
-pub const MAX_CLOCK_JUMP: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+/// The largest step forward that the ledger's time takes without the operator.
+pub const MAX_CLOCK_JUMP: Duration = Duration::from_secs(14 * 24 * 60 * 60);
+// After a step to a wrong system clock, nodes that have synced still accept the dates of those that have not.
+const _: () = assert!(MAX_CLOCK_JUMP.as_secs() < CLOCK_TOLERANCE.as_secs());
 /// The longest gap between two entries that is no downtime. It is twice the interval of an idle server's ticks.
 pub const MAX_IDLE_GAP: Duration = Duration::from_secs(2 * 60 * 60);
 /// Accounts, or entries of a statement, in one response.

@@ -58,7 +58,8 @@ impl Ledger {
         now: Timestamp,
         operation: Operation<'_>,
     ) -> Result<OperationResult, RequestError> {
-        let time = LedgerTime { now, step_total_s: self.get_step_total_s(), is_lower_bound: false };
+        let time =
+            LedgerTime { now, step_total_s: self.get_step_total_s(), ..LedgerTime::default() };
         self.state.apply_entry(&LogEntry { time, operation }, &self.identity)
     }
 

@@ -5,7 +5,7 @@ use meshpay_protocol::ledger::{Action, Epoch, Rejection, Revision, Signed, SyncR
 use meshpay_protocol::{Identity, NodeKey};
 
 use crate::error::{ActionError, RequestError};
-use crate::limits::MAX_ACTION_COUNT;
+use crate::limits::{MAX_ACTION_COUNT, MAX_CLOCK_JUMP};
 use crate::records::RecordKey;
 use crate::state::LedgerState;
 use crate::view::UnsignedView;
@@ -27,6 +27,8 @@ pub struct LedgerTime {
     pub step_total_s: u64,
     /// Whether the true time may be far after `now`.
     pub is_lower_bound: bool,
+    /// Whether the system clock is more than [`MAX_CLOCK_JUMP`] after `now`.
+    pub has_pending_jump: bool,
 }
 
 /// What a [`LogEntry`] does after it has set the time. Except for [`AdvanceTime`](Self::AdvanceTime), a gap
@@ -127,6 +129,13 @@ impl LedgerState {
 
     fn set_time(&mut self, time: LedgerTime) {
         self.is_time_lower_bound = time.is_lower_bound;
+        self.has_pending_clock_jump = time.has_pending_jump;
+        // The lost records may have served during the time that the recovery's start lacked (X6).
+        if self.is_recovering()
+            && time.step_total_s.saturating_sub(self.step_total_s) > MAX_CLOCK_JUMP.as_secs()
+        {
+            self.edit_recovery().start_time = time.now;
+        }
         if std::mem::replace(&mut self.step_total_s, time.step_total_s) != time.step_total_s {
             self.mark_dirty(RecordKey::StepTotal);
         }

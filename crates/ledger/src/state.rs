@@ -37,6 +37,8 @@ pub struct LedgerState {
     pub(crate) time: Timestamp,
     /// Whether the true time may be far after `time`. Every entry sets it.
     pub(crate) is_time_lower_bound: bool,
+    /// Whether the operator has yet to accept or correct a system clock far after `time`. Every entry sets it.
+    pub(crate) has_pending_clock_jump: bool,
     /// The part of `time` that the ledger took from the system clock without measuring it.
     pub(crate) step_total_s: u64,
     /// The sum of all deposits.
@@ -139,6 +141,7 @@ impl LedgerState {
             key,
             time: Timestamp::default(),
             is_time_lower_bound: false,
+            has_pending_clock_jump: false,
             step_total_s: 0,
             supply: Amount::ZERO,
             accounts: BTreeMap::new(),

@@ -135,8 +135,10 @@ fn ledger_follows_a_clock_that_is_set_after_its_start() {
 }
 
 #[test]
-fn ledger_follows_no_other_step_and_stops_when_it_is_far_behind() {
-    assert_eq!(step_ledger_clock(0, 3, &[]), Some(0));
-    assert_eq!(step_ledger_clock(10_000, 20, &[]), None);
-    assert_eq!(step_ledger_clock(0, 20, &["--accept-clock-jump"]), None);
+fn ledger_follows_a_step_of_ten_days_and_serves_at_its_own_time_after_one_of_twenty() {
+    for lag_days in [0, 10_000] {
+        assert_eq!(step_ledger_clock(lag_days, 10, &[]), Some(10));
+        assert_eq!(step_ledger_clock(lag_days, 20, &[]), Some(0));
+    }
+    assert_eq!(step_ledger_clock(0, 20, &["--accept-clock-jump"]), Some(20));
 }

@@ -6,69 +6,97 @@ use std::sync::Arc;
 use openraft::raft::{AppendEntriesRequest, SnapshotResponse, VoteRequest};
 use serde::Serialize;
 use serde_bytes::ByteBuf;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::channel::Channel;
 use super::messages::{AppendReply, Hello, Reply, Request, VoteReply};
 use super::network::{CHUNK_TIMEOUT, IDLE_TIMEOUT, receive_chunk, send_chunks};
 use crate::clock::read_system_time;
-use crate::raft_types::{LogId, Membership, ReplicaId, Types, Vote};
+use crate::raft_types::{LogId, Membership, Types, Vote};
 use crate::replica::Replica;
 use crate::storage::metadata::AppliedState;
 
 /// A connection whose other end holds the ledger's key.
 pub(crate) struct PeerConnection {
-    pub channel: Channel,
-    pub source_id: ReplicaId,
-    pub hello: Option<Hello>,
+    channel: Channel,
+    hello: Option<Hello>,
+    forwarding_connections: Arc<Semaphore>,
+    /// Held from the first forwarded request on.
+    forwarding_permit: Option<OwnedSemaphorePermit>,
 }
 
-/// Answers requests until the connection ends.
-pub(crate) async fn serve_peer(
-    connection: PeerConnection,
-    replica: Arc<Replica>,
-) -> io::Result<()> {
-    let PeerConnection { mut channel, source_id, hello } = connection;
-    if let Some(hello) = &hello {
-        replica.handle_hello(source_id, hello).await?;
+impl PeerConnection {
+    pub fn new(
+        channel: Channel,
+        hello: Option<Hello>,
+        forwarding_connections: Arc<Semaphore>,
+    ) -> Self {
+        Self { channel, hello, forwarding_connections, forwarding_permit: None }
     }
-    let channel = &mut channel;
-    loop {
-        let request = timeout(IDLE_TIMEOUT, channel.receive()).await??;
-        if let Some(hello) = &hello
+
+    /// Answers the next request. Returns whether the connection may stay open, which one that forwards requests
+    /// may only within [`ConnectionLimits`](crate::limits::ConnectionLimits).
+    pub async fn serve_request(&mut self, replica: &Arc<Replica>) -> io::Result<bool> {
+        let request = timeout(IDLE_TIMEOUT, self.channel.receive()).await??;
+        let is_forwarded = matches!(request, Request::Forward(_));
+        if is_forwarded && self.forwarding_permit.is_none() {
+            self.forwarding_permit = self.forwarding_connections.clone().try_acquire_owned().ok();
+        }
+        if let Some(hello) = &self.hello
             && replica.storage.get_metadata().identity != Some(hello.target)
         {
             let message =
                 format!("this is not replica {} of that cluster", hello.target.replica_id);
-            return send_reply::<()>(channel, Err(io::Error::other(message))).await;
+            send_reply::<()>(&mut self.channel, Err(io::Error::other(message))).await?;
+            return Ok(false);
         }
-        match request {
-            Request::Append(request) => {
-                send_reply(channel, append_entries(&replica, request).await).await
-            }
-            Request::Vote { request, is_pre_vote } => {
-                send_reply(channel, cast_vote(&replica, request, is_pre_vote).await).await
-            }
-            Request::InstallSnapshot { vote, applied } => {
-                // After an error, unread chunks make the connection unusable.
-                let response = install_snapshot(channel, &replica, vote, applied).await?;
-                send_reply(channel, Ok(response)).await
-            }
-            Request::CommitBlank => send_reply(channel, commit_blank(&replica).await).await,
-            Request::GetPosition => send_reply(channel, Ok(replica.get_position())).await,
-            Request::Forward(request) => {
-                let response = replica.execute_as_leader(&Arc::new(request.into_vec())).await;
-                let response =
-                    response.ok_or_else(|| io::Error::other("this replica does not lead"));
-                send_reply(channel, response.map(ByteBuf::from)).await
-            }
-            Request::GetStatus => send_reply(channel, Ok(replica.get_status())).await,
-            Request::SetReplicas(addresses) => {
-                send_reply(channel, replica.set_replicas(&addresses).await).await
-            }
-            Request::GetSystemTime => send_reply(channel, Ok(read_system_time())).await,
-            Request::Backup => send_backup(channel, &replica).await,
-        }?;
+        answer_request(&mut self.channel, replica, request).await?;
+        Ok(!is_forwarded || self.forwarding_permit.is_some())
+    }
+
+    /// Answers requests until the connection ends.
+    pub async fn serve_requests(mut self, replica: Arc<Replica>) -> io::Result<()> {
+        while self.serve_request(&replica).await? {}
+        Ok(())
+    }
+}
+
+async fn answer_request(
+    channel: &mut Channel,
+    replica: &Arc<Replica>,
+    request: Request,
+) -> io::Result<()> {
+    match request {
+        Request::Append(request) => {
+            send_reply(channel, append_entries(replica, request).await).await
+        }
+        Request::Vote { request, is_pre_vote } => {
+            send_reply(channel, cast_vote(replica, request, is_pre_vote).await).await
+        }
+        Request::InstallSnapshot { vote, applied } => {
+            // After an error, unread chunks make the connection unusable.
+            let response = install_snapshot(channel, replica, vote, applied).await?;
+            send_reply(channel, Ok(response)).await
+        }
+        Request::CommitBlank => send_reply(channel, commit_blank(replica).await).await,
+        Request::GetPosition => send_reply(channel, Ok(replica.get_position())).await,
+        Request::Forward(request) => {
+            let response = replica.execute_as_leader(&Arc::new(request.into_vec())).await;
+            let response = response.ok_or_else(|| io::Error::other("this replica does not lead"));
+            send_reply(channel, response.map(ByteBuf::from)).await
+        }
+        Request::GetStatus => send_reply(channel, Ok(replica.get_status())).await,
+        Request::SetReplicas(addresses) => {
+            send_reply(channel, replica.set_replicas(&addresses).await).await
+        }
+        Request::GetSystemTime => send_reply(channel, Ok(read_system_time())).await,
+        Request::Backup => send_backup(channel, replica).await,
+        Request::ProbeReplicas => send_reply(channel, Ok(replica.probe_replicas().await)).await,
+        Request::TryAddresses(addresses) => {
+            replica.try_addresses(addresses);
+            send_reply(channel, Ok(())).await
+        }
     }
 }
 

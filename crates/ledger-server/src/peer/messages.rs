@@ -45,6 +45,10 @@ pub(crate) enum Request {
     Backup,
     /// Returns the `Timestamp` of the replica's system clock. Rule R7b.
     GetSystemTime,
+    /// Returns the ids of the members that accept no new connection from the replica. Rule R10.
+    ProbeReplicas,
+    /// Names the addresses at which members that have moved answer. Returns `()`.
+    TryAddresses(BTreeMap<ReplicaId, String>),
 }
 
 /// An `AppendResult`, which is not serializable.
@@ -104,11 +108,11 @@ pub enum Role {
     Leader,
     /// It stores the leader's entries, and forwards requests.
     Follower,
-    /// It votes, but knows no leader that serves.
+    /// It votes, but reaches no leader that serves.
     Candidate,
     /// It receives entries, but is no voter yet.
     Learner,
-    /// It has started, and does not yet have everything that was committed before.
+    /// It lacks entries that were committed before its start, or over 3 s ago.
     CatchingUp,
     /// Its disk is empty, and no replica has connected to it.
     Empty,

@@ -24,6 +24,8 @@ use crate::storage::{Snapshot, Storage};
 
 /// The timeout of a small request.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The timeout of [`Request::ProbeReplicas`], which makes calls itself.
+pub(crate) const PROBE_TIMEOUT: Duration = CALL_TIMEOUT.saturating_mul(2);
 /// The timeout of each chunk of a snapshot.
 pub(crate) const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time after which a replica closes an unused incoming connection.
@@ -87,7 +89,9 @@ impl Peer {
             target: ReplicaIdentity { replica_id: self.id, ..own },
             membership: self.replica.get_newest_membership(),
         };
-        Channel::connect(&self.address, &self.replica.identity, own.replica_id, &Some(hello)).await
+        let address =
+            self.replica.find_new_address(self.id).unwrap_or_else(|| self.address.clone());
+        Channel::connect(&address, &self.replica.identity, own.replica_id, &Some(hello)).await
     }
 }
 

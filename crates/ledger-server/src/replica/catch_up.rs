@@ -61,14 +61,15 @@ impl Replica {
             let metadata = self.storage.get_metadata();
             let membership = self.get_newest_membership();
             // With `--join`, a single replica's database is an image from before the cluster grew.
+            let is_joining = self.config.join_key_file.is_some();
             if let Some(id) = metadata.get_replica_id()
-                && membership.voter_ids().next().is_some()
-                && !(self.config.join_key_file.is_some() && is_sole_voter(&membership, id))
+                && membership.nodes().count() > usize::from(is_joining)
             {
                 let others = membership.nodes().filter(|(other, _)| **other != id);
                 let peers = Vec::from_iter(others.map(|(id, node)| self.get_peer(*id, &node.addr)));
                 if let Some((log_id, membership)) = request_blank_entry(&peers).await {
                     if membership.get_node(&id).is_some() {
+                        self.learn_membership(&membership);
                         let voted_leader_id = Some(log_id.leader_id);
                         return Ok(Bounds {
                             voted_leader_id,
@@ -92,7 +93,17 @@ impl Replica {
                     survey.round.insert(peer, position);
                 }
                 match survey.evaluate(id, &self.get_position(), &self.config.excluded_replicas) {
+                    Progress::Complete(_) if is_joining && self.is_single() => {
+                        survey = Survey::default()
+                    }
                     Progress::Complete(bounds) => return Ok(bounds),
+                    Progress::BehindLearner(learner_id) => {
+                        survey = Survey::default();
+                        awaited = format!(
+                            "a newer database: the learner {learner_id} has entries that this one lacks. If there is \
+                             none, erase the learners' directories, and start this replica once with --recover"
+                        );
+                    }
                     Progress::NextRound => continue,
                     Progress::Awaiting(ids) => {
                         awaited = format!("a leader, or for replicas {ids:?}")
@@ -139,6 +150,8 @@ struct Survey {
 enum Progress {
     Awaiting(Vec<ReplicaId>),
     NextRound,
+    /// This replica is the only voter, and its disk is older than that of a learner, which cannot lead.
+    BehindLearner(ReplicaId),
     Complete(Bounds),
 }
 
@@ -151,10 +164,13 @@ impl Survey {
     ) -> Progress {
         let mut positions = Vec::from_iter(self.first_round.iter().flatten().chain(&self.round));
         positions.push((&own_id, own));
-        let (_, longest) =
+        let (longest_id, longest) =
             positions.iter().max_by_key(|(_, it)| it.end_log_id).expect("own is listed");
-        let voters = longest.membership.voter_ids();
-        let required = Vec::from_iter(voters.filter(|id| *id != own_id && !excluded.contains(id)));
+        // The learners of a sole voter may have become the majority since its disk was written.
+        let is_single = is_sole_voter(&longest.membership, own_id);
+        let mut required = Vec::from_iter(longest.membership.nodes().map(|(id, _)| *id));
+        required.retain(|id| is_single || longest.membership.voter_ids().any(|it| it == *id));
+        required.retain(|id| *id != own_id && !excluded.contains(id));
         let list_missing = |round: &BTreeMap<_, _>| {
             Vec::from_iter(required.iter().copied().filter(|id| !round.contains_key(id)))
         };
@@ -165,6 +181,9 @@ impl Survey {
         if self.first_round.as_ref().is_none_or(|round| !list_missing(round).is_empty()) {
             self.first_round = Some(std::mem::take(&mut self.round));
             return Progress::NextRound;
+        }
+        if is_single && longest.end_log_id > own.end_log_id {
+            return Progress::BehindLearner(**longest_id);
         }
         let is_suspect = |id: &&ReplicaId| {
             excluded.contains(id)

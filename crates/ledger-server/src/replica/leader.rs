@@ -8,14 +8,14 @@ use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::{FuturesOrdered, FuturesUnordered};
-use meshpay_base::Timestamp;
 use meshpay_ledger::limits::LEADER_TIMEOUT;
 use openraft::Instant as _;
 use openraft::impls::ProgressResponder;
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::{POLL_INTERVAL, Replica, Session};
-use crate::clock::{ClockOptions, MAX_REPLICA_SKEW, read_system_time};
+use crate::clock::{ClockOptions, MAX_REPLICA_SKEW, MajorityTime, read_system_time};
 use crate::peer::messages::Request;
 use crate::raft_types::{Batch, LeaderId};
 use crate::storage::Storage;
@@ -23,14 +23,25 @@ use crate::worker::{ExecutedBatch, Worker};
 
 /// The batches that may be in commit at once.
 const PIPELINE_DEPTH: usize = 2;
-/// How long a new leader waits for another replica's system time.
+/// How often the leader reads the other replicas' system clocks.
+const CLOCK_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a leader waits for another replica's system time.
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Replica {
     /// Serves until this replica stops leading, loses its majority or fails a commit. The working copy
     /// is then discarded.
     pub(super) async fn lead(self: &Arc<Self>, session: &Session) -> io::Result<()> {
-        let get_leader_id = || session.raft.as_leader().ok().map(|it| it.to_committed_leader_id());
+        let get_leader_id = || {
+            // The heartbeats are disabled while this leader steps down, and an entry would replace them.
+            let is_active = session.raft.runtime_config().is_heartbeat_enabled();
+            session
+                .raft
+                .as_leader()
+                .ok()
+                .filter(|_| is_active)
+                .map(|it| it.to_committed_leader_id())
+        };
         let Some(leader_id) = get_leader_id() else { return Ok(()) };
         // Raft keeps a leader without a majority, and its commits never end. The requests behind them
         // would take all connections, which the other replicas need to catch up.
@@ -52,16 +63,21 @@ impl Replica {
             () = &mut leadership_end => return Ok(()),
         }
         let majority_time = tokio::select! {
-            time = self.wait_for_majority_time() => time,
+            time = self.wait_for_majority_time(true) => time,
             () = &mut leadership_end => return Ok(()),
         };
         let (state, metadata) = self.storage.run_blocking(Storage::take_standby).await?;
-        // The option is for the downtime before this boot, and not for a clock that fails later.
-        let accepts_jump = self.config.accepts_clock_jump
-            && (state.get_time() <= self.boot_time
-                || self.storage.is_from_before_boot(metadata.applied.batch_log_id));
+        let (time_sender, majority_time) = watch::channel(majority_time);
+        let time_updates = async {
+            loop {
+                sleep(CLOCK_INTERVAL).await;
+                time_sender.send_replace(self.wait_for_majority_time(false).await);
+            }
+        };
+        tokio::pin!(time_updates);
         let is_copy = metadata.has_unhandled_loss();
-        let clock_options = ClockOptions { accepts_jump, majority_time };
+        let clock_options =
+            ClockOptions { accepts_jump: self.config.accepts_clock_jump, majority_time };
         let worker = Worker::start(&self.config, &self.identity, state, is_copy, clock_options);
         let mut worker = worker.map_err(io::Error::other)?;
         let mut log = BatchLog { session, leader_id, last_id: metadata.applied.batch_id };
@@ -92,6 +108,7 @@ impl Replica {
                 Some((batch, duration)) = commits.next() => {
                     let Some(batch) = batch else { break };
                     self.metrics.commit_duration.observe(duration.as_secs_f64());
+                    self.metrics.clock_lag_s.set(batch.clock_lag.as_secs().cast_signed());
                     if let Some(revision) = batch.revision.filter(|_| self.is_single()) {
                         let write = move |_: &_| revision_file.write_revision(revision).map(|()| revision_file);
                         revision_file = self.storage.run_blocking(write).await?;
@@ -103,17 +120,19 @@ impl Replica {
                     let _ = slot_sender.send(());
                 }
                 () = &mut leadership_end => break,
+                () = &mut time_updates => break,
             }
         }
         drop((jobs, slot_sender, commits));
-        let result =
-            thread.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
-        result.map_err(io::Error::other)
+        self.metrics.clock_lag_s.set(0);
+        thread.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+        Ok(())
     }
 
     /// Returns the latest time that the system clocks of a majority of the voters have reached, or `None` for
-    /// a single voter. It waits for further clocks only while that time is behind this replica's. Rule R7b.
-    async fn wait_for_majority_time(self: &Arc<Self>) -> Option<Timestamp> {
+    /// a single voter. With `is_urgent`, it waits for further clocks only while that time is behind this
+    /// replica's. Rule R7b.
+    async fn wait_for_majority_time(self: &Arc<Self>, is_urgent: bool) -> Option<MajorityTime> {
         loop {
             let metadata = self.storage.get_metadata();
             let membership = metadata.get_membership();
@@ -130,15 +149,16 @@ impl Replica {
             });
             let (mut calls, mut times) = (FuturesUnordered::from_iter(calls), Vec::new());
             let mut majority_time = None;
-            while majority_time.is_none_or(|time| read_system_time() - time > MAX_REPLICA_SKEW)
+            while majority_time
+                .is_none_or(|time| !is_urgent || read_system_time() - time > MAX_REPLICA_SKEW)
                 && let Some(time) = calls.next().await
             {
                 times.extend(time);
                 times.sort_unstable_by_key(|time| Reverse(*time));
                 majority_time = times.get(voter_ids.len() / 2).copied();
             }
-            if majority_time.is_some() {
-                return majority_time;
+            if let Some(time) = majority_time {
+                return Some(MajorityTime::new(time));
             }
             sleep(POLL_INTERVAL).await;
         }

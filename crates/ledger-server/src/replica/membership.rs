@@ -1,6 +1,7 @@
 //! Changes the set of replicas while the ledger serves. Rule R8.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -24,6 +25,7 @@ impl Replica {
         check_replica_count(addresses.len()).map_err(io::Error::other)?;
         let _guard = self.membership_lock.lock().await;
         let session = self.get_session()?;
+        self.finish_membership_change(&session).await?;
         // Log indexes never repeat, so neither do the ids that are derived from them.
         let first_new_id = session.commit_blank().await?.index;
         let nodes = self.identify_replicas(addresses, first_new_id).await?;
@@ -44,6 +46,29 @@ impl Replica {
         change_membership(&session, ChangeMembers::ReplaceAllVoters(nodes.into_keys().collect()))
             .await?;
         tracing::info!(replicas = addresses.join(","), "the replicas have changed");
+        Ok(())
+    }
+
+    /// Leaves each joint configuration that an interrupted change has left. Until then, the old voters alone can
+    /// stop the ledger. Rule R8d.
+    pub(super) async fn finish_membership_changes(&self, session: &Session) -> Infallible {
+        loop {
+            if session.raft.is_leader()
+                && let Ok(_guard) = self.membership_lock.try_lock()
+            {
+                // It fails until this leader has committed its first entry.
+                self.finish_membership_change(session).await.ok();
+            }
+            sleep(4 * POLL_INTERVAL).await;
+        }
+    }
+
+    async fn finish_membership_change(&self, session: &Session) -> io::Result<()> {
+        if let [_, new_ids] =
+            self.storage.get_metadata().get_membership().get_joint_config().as_slice()
+        {
+            change_membership(session, ChangeMembers::ReplaceAllVoters(new_ids.clone())).await?;
+        }
         Ok(())
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meshpay_ledger::RequestError;
-use meshpay_ledger::limits::{LEADER_TIMEOUT, MAX_CONNECTION_COUNT, TRANSFER_BYTES};
+use meshpay_ledger::limits::{LEADER_TIMEOUT, TRANSFER_BYTES};
 use serde_bytes::ByteBuf;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
@@ -13,8 +13,6 @@ use super::{POLL_INTERVAL, Replica};
 use crate::peer::messages::Request;
 use crate::request::{AuthenticRequest, Job, encode_response};
 
-/// Requests that wait for a leader. They leave connections free for the replicas that must elect one.
-pub(super) const MAX_WAITING_REQUEST_COUNT: usize = MAX_CONNECTION_COUNT / 2;
 /// Large requests that are decoded and verified at once.
 pub(super) const MAX_LARGE_REQUEST_COUNT: usize = 2;
 /// Ends the wait for a leader that keeps leading but whose connection is dead.
@@ -90,8 +88,12 @@ impl Replica {
             }
         };
         let request = Request::Forward(ByteBuf::from(request));
+        let call = async {
+            let _permit = self.forwarded_requests.acquire().await.ok()?;
+            peer.call::<ByteBuf>(&request, FORWARD_TIMEOUT).await.ok()
+        };
         tokio::select! {
-            response = peer.call::<ByteBuf>(&request, FORWARD_TIMEOUT) => Some(response.ok()?.into_vec()),
+            response = call => response.map(ByteBuf::into_vec),
             () = replacement => None,
         }
     }

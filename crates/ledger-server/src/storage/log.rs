@@ -3,6 +3,7 @@
 use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, RangeBounds};
+use std::sync::atomic::Ordering;
 
 use meshpay_protocol::codec::encode;
 use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
@@ -18,6 +19,10 @@ use crate::raft_types::{Entry, LogId, Membership, Types, Vote, decode_trusted};
 const APPEND_BYTES: usize = 2 << 20;
 
 impl Storage {
+    pub fn count_appended_bytes(&self) -> u64 {
+        self.0.appended_bytes.load(Ordering::Relaxed)
+    }
+
     fn read_entries(
         &self,
         range: (Bound<u64>, Bound<u64>),
@@ -41,7 +46,9 @@ impl Storage {
         self.write(Durability::Immediate, |transaction, metadata| {
             let mut table = transaction.open_table(LOG)?;
             for entry in entries {
-                table.insert(entry.log_id.index, &encode(entry)[..])?;
+                let bytes = encode(entry);
+                table.insert(entry.log_id.index, &bytes[..])?;
+                self.0.appended_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
                 metadata.last_log_id = Some(entry.log_id);
                 match &entry.payload {
                     EntryPayload::Membership(membership) => {

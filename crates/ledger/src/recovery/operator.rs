@@ -41,6 +41,9 @@ impl LedgerState {
             (RecoveryStep::End { .. }, Phase::Ended)
             | (RecoveryStep::Dismiss, Phase::Dismissed) => {}
             (RecoveryStep::End { skips_unheard }, Phase::Collecting) => {
+                if self.has_pending_clock_jump {
+                    return Err(RecoveryError::ClockJump);
+                }
                 let unheard_count = self.list_unheard_accounts().len();
                 if unheard_count > 0 && !skips_unheard {
                     return Err(RecoveryError::UnheardAccounts(unheard_count));
