@@ -7,6 +7,7 @@ pub mod closes;
 pub mod downtime;
 pub mod exit_codes;
 pub mod fence;
+pub mod file_restores;
 pub mod gateways;
 pub mod host_names;
 pub mod limits;

@@ -2,6 +2,7 @@
 
 pub mod dates;
 pub mod disk_images;
+pub mod file_restores;
 pub mod filings;
 pub mod frozen_channels;
 pub mod lost_purchases;

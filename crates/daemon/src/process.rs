@@ -90,7 +90,7 @@ async fn serve_node(
     links: impl LinkDriver,
     open_store: impl Fn(&Path) -> Result<RedbStore, DatabaseError>,
 ) -> Result<(), RunError> {
-    let (token, wallet, node) = (home.read_token()?, runtime.get_wallet(), runtime.get_address());
+    let (token, wallet, node) = (home.load_token()?, runtime.get_wallet(), runtime.get_address());
     let wrap_error =
         |cause| RunError::Bind { key: "api_listen", address: config.api_listen, cause };
     let (listener, address) = api::bind_api(home, config.api_listen).await.map_err(wrap_error)?;

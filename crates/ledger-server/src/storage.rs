@@ -1,7 +1,6 @@
 //! One replica's disk, and the copy of the ledger's state that it keeps in memory.
 
 mod checkpoint;
-mod copy_marker_file;
 pub(crate) mod database;
 mod log;
 pub(crate) mod metadata;
@@ -15,13 +14,13 @@ use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 
 use meshpay_ledger::{LedgerState, Record, RecordKey};
+use meshpay_platform::copy_marker::{CopyMarkerFile, CopyMarkers};
 use meshpay_protocol::codec::DecodeError;
-use meshpay_protocol::{Amount, NodeKey};
+use meshpay_protocol::{Amount, CopyMarkerId, NodeKey};
 use openraft::BasicNode;
 use redb::{Durability, ReadTransaction, WriteTransaction};
 
 use self::checkpoint::Checkpoint;
-use self::copy_marker_file::CopyMarkerFile;
 use self::database::{Database, LOG, RECORDS, insert_records, read_metadata, write_metadata};
 use self::metadata::{AppliedState, Metadata, ReplicaIdentity};
 pub(crate) use self::snapshot::Snapshot;
@@ -31,6 +30,7 @@ use crate::raft_types::{EncodedRecord, LeaderId, LogId, Membership, ReplicaId, V
 const FIRST_REPLICA_ID: ReplicaId = 1;
 /// How far the last commit in a copy may follow its birth time: both are rounded, and the ledger may be running.
 const BIRTH_TIME_MARGIN: Duration = Duration::from_secs(2);
+const COPY_MARKER_PREFIX: &str = "ledger.witness-";
 const POISONED: &str = "a storage task has panicked";
 
 /// A shared handle. The methods that are not `async` and can fail block on the disk.
@@ -85,12 +85,11 @@ impl Storage {
             copy_marker_number: state.get_revision_number(),
             ..build_single_replica_metadata()
         });
-        let marker = CopyMarkerFile::find(
-            directory,
-            metadata.copy_marker_digest,
-            metadata.copy_marker_number,
-        )
-        .map_err(|cause| storage.wrap_directory_error(cause))?;
+        let (markers, number) =
+            (CopyMarkers::new(directory, COPY_MARKER_PREFIX), metadata.copy_marker_number);
+        let marker = (metadata.copy_marker_digest)
+            .map_or(Ok(None), |digest| markers.find_marker(CopyMarkerId { number, digest }))
+            .map_err(|cause| storage.wrap_directory_error(cause))?;
         metadata.is_disk_suspect |= is_old
             || match metadata.copy_marker_digest {
                 Some(_) => marker.is_none(),
@@ -155,7 +154,9 @@ impl Storage {
             Some(_) if !metadata.is_disk_suspect => return Ok(()),
             Some(marker) => marker.get_digest(),
             None => {
-                let marker = CopyMarkerFile::create(&self.0.directory, metadata.copy_marker_number);
+                let marker = CopyMarkers::new(&self.0.directory, COPY_MARKER_PREFIX)
+                    .create_marker(metadata.copy_marker_number)
+                    .and_then(|marker| marker.remove_others().map(|()| marker));
                 slot.insert(marker.map_err(|cause| self.wrap_directory_error(cause))?).get_digest()
             }
         };

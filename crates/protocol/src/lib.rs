@@ -58,7 +58,7 @@ pub use reservation::{
     ReservationPhase, ReservationView,
 };
 pub use route::{ReleaseReason, Route, RoutedLock};
-pub use store::{Entry, MemoryStore, Store, StoreError, WriteBatch, migration};
+pub use store::{CopyMarkerId, Entry, MemoryStore, Store, StoreError, WriteBatch, migration};
 pub use terms::{
     Condition, InvoiceId, PartLabel, PaymentId, Proof, Receipt, Secret, SecretHash, Terms,
     TermsBlinding, hash_receipt,

@@ -1,24 +1,52 @@
-//! Tells the channel list that a node wrote last from a copy, which may lack a later channel (S9).
+//! Tells the channel list and the store that a node wrote last from copies, which may lack later changes (S9).
 //!
-//! The copy marker is an empty file that is named after the list's channels. The list records its inode
-//! number and birth time, which no copy of the file has. A new channel replaces the copy marker before it
-//! is used, so no older list matches again (`journal/decisions/hidden-old-disks.md`).
+//! Each has a copy marker in the home. Every write of the list replaces that of the list. That of the store is
+//! replaced by a boot, a stop and each batch that needs it, before the batch has any effect.
 
-use std::collections::BTreeSet;
-use std::fs;
+#[cfg(test)]
+mod tests;
+
 use std::io;
-use std::path::{Path, PathBuf};
 
-use meshpay_platform::directory::hash_metadata;
-use meshpay_protocol::NodeKey;
-use meshpay_protocol::codec::{Digest, hash};
+use meshpay_platform::copy_marker::CopyMarkers;
 use meshpay_protocol::ledger::{ChannelList, LedgerStatus, Outcome};
+use meshpay_protocol::{CopyMarkerId, NodeKey, WriteBatch};
 
-use crate::files::{create_private_file, read_bytes, sync_parent_directory, write_durably};
+use crate::files::{read_bytes, write_durably};
 use crate::list_owner::{clear_unverified_balance, has_other_owner};
-use crate::{Home, HomeError};
+use crate::runtime::Fault;
+use crate::{Home, HomeError, RedbStore};
 
-const FILE_PREFIX: &str = "channels.witness-";
+impl Home {
+    /// Returns the copy markers of the channel list.
+    pub fn get_list_markers(&self) -> CopyMarkers {
+        CopyMarkers::new(self.get_directory(), "channels.witness-")
+    }
+
+    /// Returns the copy markers of the store. They are outside the data directory, so that they expose a copy of it.
+    pub fn get_store_markers(&self) -> CopyMarkers {
+        CopyMarkers::new(self.get_directory(), "store.witness-")
+    }
+
+    /// Replaces the channel list of a home that has never booted, and ties it to this directory. A copy of the
+    /// home then counts as restored.
+    pub(crate) fn write_marked_channel_list(&self, list: &ChannelList) -> Result<(), HomeError> {
+        let wrap_error = |cause| HomeError::wrap_io(self.get_directory())(cause);
+        let marker = self.get_list_markers().create_marker(0).map_err(wrap_error)?;
+        write_list(self, list, marker.get_id())
+    }
+}
+
+fn write_list(home: &Home, list: &ChannelList, id: CopyMarkerId) -> Result<(), HomeError> {
+    write_durably(&home.get_channel_list_path(), &list.encode_with_copy_marker(Some(id)))
+}
+
+/// Returns whether the copy markers show that the channel list is a copy. The boot reports an unreadable list.
+pub(crate) fn is_channel_list_copy(home: &Home) -> bool {
+    let bytes = read_bytes(&home.get_channel_list_path()).unwrap_or_default();
+    let Ok((_, id)) = ChannelList::decode_with_copy_marker(&bytes) else { return false };
+    home.get_list_markers().is_copy(id).unwrap_or(false)
+}
 
 /// Reads the channel list for a boot, marks it as restored if it is a copy, and gives it a copy marker.
 /// `has_history` says whether the store has a history entry, which takes a channel.
@@ -30,16 +58,16 @@ pub(crate) fn load_channel_list(
     has_history: bool,
 ) -> Result<ChannelList, HomeError> {
     let path = home.get_channel_list_path();
-    let (mut list, expected) = match read_bytes(&path) {
+    let bytes = match read_bytes(&path) {
         Err(HomeError::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => {
             let path = path.display();
             tracing::warn!(%path, "no channel list; the ledger or the peers must supply it");
-            (ChannelList { is_restored: true, ..ChannelList::default() }, None)
+            ChannelList { is_restored: true, ..ChannelList::default() }.encode()
         }
-        bytes => {
-            ChannelList::decode_with_copy_marker(&bytes?).map_err(HomeError::wrap_invalid(&path))?
-        }
+        result => result?,
     };
+    let (mut list, id) =
+        ChannelList::decode_with_copy_marker(&bytes).map_err(HomeError::wrap_invalid(&path))?;
     if let Some((listed, given)) =
         list.ledger_key.zip(ledger_key).filter(|(listed, given)| listed != given)
     {
@@ -50,23 +78,27 @@ pub(crate) fn load_channel_list(
     }
     list.ledger_key = list.ledger_key.or(ledger_key);
     void_foreign_channels(&mut list);
-    let path = get_copy_marker_path(home, &list);
-    if expected.is_some()
-        && expected == read_copy_marker(&path).map_err(HomeError::wrap_io(&path))?
-    {
+    let wrap_error = |cause| HomeError::wrap_io(home.get_directory())(cause);
+    let markers = home.get_list_markers();
+    // Marker 0 precedes the first boot. An upgrade writes the list too, so that earlier releases refuse the home.
+    let current = id
+        .filter(|id| id.number > 0 && ChannelList::is_current_format(&bytes))
+        .map_or(Ok(None), |id| markers.find_marker(id));
+    if let Some(marker) = current.map_err(wrap_error)? {
         // A crash can have interrupted `save_channel_list`.
-        remove_other_copy_markers(home, &path)?;
+        marker.remove_others().map_err(wrap_error)?;
     } else {
         if has_other_owner(&list, key) {
             let cause = "the channel list belongs to another identity key";
-            return Err(HomeError::wrap_invalid(&home.get_channel_list_path())(cause));
+            return Err(HomeError::wrap_invalid(&path)(cause));
         }
-        // A list without a copy marker is new or of an earlier release, unless the home shows a later one.
-        let others = list_other_copy_markers(home, &path).map_err(HomeError::wrap_io(&path))?;
-        list.is_restored |=
-            expected.is_some() || !others.is_empty() || has_history && list.channels.is_empty();
+        // A list without a copy marker is provisioned or of an earlier release, unless the home shows a later one.
+        let is_copy = markers.is_copy(id).map_err(wrap_error)?;
+        list.is_restored |= is_copy || has_history && list.channels.is_empty();
         clear_unverified_balance(&mut list);
-        list.copy_nonce = rand::random();
+        if is_copy || id.is_none_or(|id| id.number == 0) {
+            list.copy_nonce = rand::random();
+        }
         save_channel_list(home, &list)?;
     }
     Ok(list)
@@ -84,47 +116,50 @@ fn void_foreign_channels(list: &mut ChannelList) {
 
 /// Replaces the channel list, durably. After a crash at any step, the list matches its copy marker.
 pub(crate) fn save_channel_list(home: &Home, list: &ChannelList) -> Result<(), HomeError> {
-    let path = get_copy_marker_path(home, list);
-    let copy_marker = read_or_create_copy_marker(&path).map_err(HomeError::wrap_io(&path))?;
-    write_durably(&home.get_channel_list_path(), &list.encode_with_copy_marker(Some(copy_marker)))?;
-    remove_other_copy_markers(home, &path)
+    let wrap_error = |cause| HomeError::wrap_io(home.get_directory())(cause);
+    home.get_list_markers().replace_marker(|id| write_list(home, list, id), wrap_error)
 }
 
-fn get_copy_marker_path(home: &Home, list: &ChannelList) -> PathBuf {
-    let ids = list.channels.iter().map(|listing| listing.certificate.body.opening.to_channel_id());
-    let digest = hash("witness-name", &BTreeSet::from_iter(ids));
-    home.get_directory().join(format!("{FILE_PREFIX}{}", hex::encode(&digest.0[..8])))
-}
-
-fn read_copy_marker(path: &Path) -> io::Result<Option<Digest>> {
-    match fs::metadata(path) {
-        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
-        metadata => Ok(Some(hash_metadata(&metadata?))),
+/// Marks `store` for the next boot if it is a copy. `list` is the result of [`load_channel_list`].
+pub(crate) fn detect_store_copy(
+    home: &Home,
+    store: &RedbStore,
+    list: &ChannelList,
+) -> Result<(), Fault> {
+    let id =
+        CopyMarkerId::read_from_store(store).map_err(|it| Fault::from_store_error(home, it))?;
+    let is_copy = home.get_store_markers().is_copy(id);
+    // A store without a marker is empty or of an earlier release. It is as old as its channel list.
+    if is_copy.map_err(HomeError::wrap_io(home.get_directory()))?
+        || id.is_none() && list.is_restored
+    {
+        tracing::warn!("the store was restored, copied or lost, and may lack later changes");
+        let mut batch = WriteBatch::default();
+        batch.mark_store_as_copy();
+        store.commit(&batch).map_err(|error| Fault::from_database_error(home, error))?;
     }
+    Ok(())
 }
 
-fn read_or_create_copy_marker(path: &Path) -> io::Result<Digest> {
-    let file = if path.try_exists()? { fs::File::open(path)? } else { create_private_file(path)? };
-    // A killed process can have left the file without syncing it.
-    file.sync_all()?;
-    sync_parent_directory(path)?;
-    Ok(hash_metadata(&file.metadata()?))
-}
-
-fn list_other_copy_markers(home: &Home, current_path: &Path) -> io::Result<Vec<PathBuf>> {
-    let mut paths = Vec::new();
-    for entry in fs::read_dir(home.get_directory())? {
-        let entry = entry?;
-        let is_copy_marker = entry.file_name().to_string_lossy().starts_with(FILE_PREFIX);
-        paths.extend(Some(entry.path()).filter(|path| is_copy_marker && path != current_path));
+/// Makes `batch` durable, with the copy markers that it needs.
+pub(crate) fn commit_batch(
+    home: &Home,
+    store: &RedbStore,
+    mut batch: WriteBatch,
+) -> Result<(), Fault> {
+    if let Some(channel_list) = &batch.channel_list {
+        save_channel_list(home, channel_list)?;
     }
-    Ok(paths)
-}
-
-fn remove_other_copy_markers(home: &Home, current_path: &Path) -> Result<(), HomeError> {
-    let remove_files = || {
-        list_other_copy_markers(home, current_path)?.into_iter().try_for_each(fs::remove_file)?;
-        sync_parent_directory(current_path)
+    let commit_records = |batch: &WriteBatch| {
+        store.commit(batch).map_err(|error| Fault::from_database_error(home, error))
     };
-    remove_files().map_err(HomeError::wrap_io(home.get_directory()))
+    if !batch.needs_new_copy_marker {
+        return if batch.records.is_empty() { Ok(()) } else { commit_records(&batch) };
+    }
+    let record_id = |id| {
+        batch.put_copy_marker(id);
+        commit_records(&batch)
+    };
+    let wrap_error = |cause| HomeError::wrap_io(home.get_directory())(cause).into();
+    home.get_store_markers().replace_marker(record_id, wrap_error)
 }

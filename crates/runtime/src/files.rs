@@ -107,12 +107,7 @@ fn read_bounded_bytes(file: &File, path: &Path, max_byte_count: u64) -> Result<V
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String, HomeError> {
-    read_open_text(&open_file(path)?, path)
-}
-
-/// Reads `file`, which an error names by `path`.
-pub(crate) fn read_open_text(file: &File, path: &Path) -> Result<String, HomeError> {
-    let bytes = read_bounded_bytes(file, path, MAX_FILE_BYTES)?;
+    let bytes = read_bounded_bytes(&open_file(path)?, path, MAX_FILE_BYTES)?;
     String::from_utf8(bytes).map_err(HomeError::wrap_invalid(path))
 }
 
@@ -137,18 +132,9 @@ pub fn write_durably(path: &Path, content: &[u8]) -> Result<(), HomeError> {
 }
 
 pub(crate) fn replace_file(path: &Path, content: &[u8], is_durable: bool) -> Result<(), HomeError> {
-    replace_file_with(path, is_durable, |file| file.write_all(content))
-}
-
-/// Replaces `path` atomically with a new file of mode 600, which `write_content` fills.
-pub(crate) fn replace_file_with(
-    path: &Path,
-    is_durable: bool,
-    write_content: impl FnOnce(&mut File) -> io::Result<()>,
-) -> Result<(), HomeError> {
     let temporary_path = path.with_added_extension("tmp");
     let result = create_private_file(&temporary_path).and_then(|mut file| {
-        write_content(&mut file)?;
+        file.write_all(content)?;
         if is_durable {
             file.sync_all()?;
         }

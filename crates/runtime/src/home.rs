@@ -137,9 +137,8 @@ impl Home {
         let _lock = lock?;
         self.preserve_leftover_files()?;
         self.write_config(config)?;
-        self.write_channel_list(channel_list)?;
-        let token = hex::encode(rand::random::<[u8; 32]>());
-        write_durably(&self.directory.join(TOKEN_FILE), format!("{token}\n").as_bytes())?;
+        self.write_first_channel_list(channel_list)?;
+        self.write_random_token()?;
         write_durably(&self.directory.join(KEY_FILE), key_file::encode_key_file(seed).as_bytes())
     }
 
@@ -153,7 +152,23 @@ impl Home {
         {
             return Err(HomeError::AlreadyInitialized(self.directory.clone()));
         }
-        self.write_channel_list(channel_list)
+        self.write_first_channel_list(channel_list)
+    }
+
+    /// A list that the ledger has provisioned gets no copy marker, since its home moves to its device.
+    fn write_first_channel_list(&self, channel_list: &ChannelList) -> Result<(), HomeError> {
+        if names_owner(channel_list) {
+            self.write_channel_list(channel_list)
+        } else {
+            self.write_marked_channel_list(channel_list)
+        }
+    }
+
+    /// Replaces the bearer token of the API, durably, and returns it.
+    pub(crate) fn write_random_token(&self) -> Result<String, HomeError> {
+        let token = hex::encode(rand::random::<[u8; 32]>());
+        write_durably(&self.get_token_path(), format!("{token}\n").as_bytes())?;
+        Ok(token)
     }
 
     /// Renames the files of a wallet that has lost its key to the first free `NAME.old-N`.

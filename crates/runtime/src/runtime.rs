@@ -21,7 +21,7 @@ use self::event_loop::EventLoop;
 use self::handle::Call;
 pub(crate) use self::handle::{Command, NodeHandle};
 use crate::clock::{Clock, Timer};
-use crate::copy_marker::load_channel_list;
+use crate::copy_marker::{detect_store_copy, load_channel_list};
 use crate::files::{FileLock, create_private_directory, lock_directory, lock_home};
 use crate::history_log::HistoryLog;
 use crate::link::{DriverPair, EmulatorSession, LinkDriver, NetworkDriver, UdpDriver};
@@ -61,7 +61,7 @@ pub enum RunError {
 
 /// Why one boot of the node ended, or did not start.
 #[derive(Debug)]
-enum Fault {
+pub(crate) enum Fault {
     /// The storage device failed or is full. A later boot may succeed.
     Device(String),
     /// No later boot can succeed.
@@ -69,7 +69,7 @@ enum Fault {
 }
 
 impl Fault {
-    fn from_database_error(home: &Home, error: DatabaseError) -> Self {
+    pub(crate) fn from_database_error(home: &Home, error: DatabaseError) -> Self {
         match error {
             DatabaseError::Device(cause) => {
                 Self::Device(format!("{}: {cause}", home.get_store_path().display()))
@@ -78,7 +78,7 @@ impl Fault {
         }
     }
 
-    fn from_store_error(home: &Home, error: StoreError) -> Self {
+    pub(crate) fn from_store_error(home: &Home, error: StoreError) -> Self {
         match error {
             // The next boot verifies the whole file, and so tells corruption from a failed read.
             StoreError::Read(cause) => {
@@ -266,6 +266,7 @@ impl NodeRuntime {
             .map_err(|error| Fault::from_store_error(home, error))?;
         let channel_list =
             load_channel_list(home, self.identity.key(), config.ledger_key, !history.is_empty())?;
+        detect_store_copy(home, &store, &channel_list)?;
         let mut power = config.power.unwrap_or_default();
         match home.read_power_mode() {
             Ok(mode) => power.mode = mode.unwrap_or(power.mode),

@@ -3,15 +3,16 @@
 //!
 //! A copy of the file may precede a revocation, so it holds no valid token.
 
-use std::fs::File;
-use std::io::{self, Write};
+use std::fs;
+use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
-use crate::files::{FileLock, read_open_text, replace_file_with};
+use crate::files::FileLock;
+use crate::marked_file::{Content, MarkedFile};
 use crate::{Home, HomeError};
 
 const FILE_NAME: &str = "tokens.toml";
@@ -69,20 +70,18 @@ pub enum TokenError {
     Home(#[from] HomeError),
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Default, Serialize, Deserialize)]
 struct Document {
-    /// The [`read_file_id`] of the file that this was written to.
-    #[serde(default)]
+    /// In place of a copy marker, format 5 has the [`read_file_id`] of the file that this was written to.
+    #[serde(default, skip_serializing)]
     file_id: String,
     #[serde(default)]
     tokens: Vec<ScopedToken>,
 }
 
-/// Returns the inode number and birth time of `file`. The change time cannot replace a missing birth time,
-/// as it does for a copy marker, because writing the id would change it.
-fn read_file_id(file: &File) -> io::Result<String> {
-    let metadata = file.metadata()?;
+/// Returns the inode number and birth time of the file at `path`.
+fn read_file_id(path: &Path) -> io::Result<String> {
+    let metadata = fs::metadata(path)?;
     let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     Ok(format!("{}-{}", metadata.ino(), birth_time.unwrap_or_default().as_nanos()))
 }
@@ -90,13 +89,13 @@ fn read_file_id(file: &File) -> io::Result<String> {
 /// The scoped tokens of one home.
 #[derive(Clone, Debug)]
 pub struct TokenFile {
-    path: PathBuf,
+    file: MarkedFile,
 }
 
 impl TokenFile {
     /// Names the file without accessing it.
     pub fn new(home: &Home) -> Self {
-        Self { path: home.get_directory().join(FILE_NAME) }
+        Self { file: MarkedFile::new(home, FILE_NAME, "tokens.witness-") }
     }
 
     /// Returns the valid tokens in the order of their creation.
@@ -111,16 +110,17 @@ impl TokenFile {
 
     /// Returns `None` if the file is a copy.
     fn read_tokens(&self) -> Result<Option<Vec<ScopedToken>>, HomeError> {
-        let file = match File::open(&self.path) {
-            Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(Some(Vec::new())),
-            result => result.map_err(HomeError::wrap_io(&self.path))?,
-        };
-        let text = read_open_text(&file, &self.path)?;
-        // The error's full text would quote the line, with its secret.
-        let document = toml::from_str::<Document>(&text).map_err(|it| it.message().to_owned());
-        let document = document.map_err(HomeError::wrap_invalid(&self.path))?;
-        let file_id = read_file_id(&file).map_err(HomeError::wrap_io(&self.path))?;
-        Ok((document.file_id == file_id).then_some(document.tokens))
+        let path = self.file.get_path();
+        // Read first, since an edit by another process replaces the file.
+        let file_id = read_file_id(path).ok();
+        Ok(match self.file.read_content::<Document>()? {
+            Content::Current(document) => Some(document.tokens),
+            Content::Unmarked(document) if document.tokens.is_empty() => Some(Vec::new()),
+            Content::Unmarked(document) => {
+                (Some(document.file_id) == file_id).then_some(document.tokens)
+            }
+            Content::Copy => None,
+        })
     }
 
     /// Adds a token with a random secret, durably.
@@ -155,13 +155,10 @@ impl TokenFile {
         &self,
         edit: impl FnOnce(&mut Vec<ScopedToken>) -> Result<T, TokenError>,
     ) -> Result<T, TokenError> {
-        let _lock = FileLock::acquire_beside(&self.path, LOCK_TIMEOUT)?;
+        let _lock = FileLock::acquire_beside(self.file.get_path(), LOCK_TIMEOUT)?;
         let mut tokens = self.list_tokens()?;
         let result = edit(&mut tokens)?;
-        replace_file_with(&self.path, true, |file| {
-            let document = Document { file_id: read_file_id(file)?, tokens };
-            file.write_all(toml::to_string(&document).map_err(io::Error::other)?.as_bytes())
-        })?;
+        self.file.write_content(&Document { tokens, ..Document::default() })?;
         Ok(result)
     }
 }

@@ -16,7 +16,7 @@ impl Home {
         let _lock = lock_home(self.get_directory())?;
         let (earlier, copy_marker) = ChannelList::decode_with_copy_marker(&read_bytes(&path)?)
             .map_err(HomeError::wrap_invalid(&path))?;
-        if earlier.is_restored || earlier.has_store || copy_marker.is_some() {
+        if earlier.is_restored || earlier.has_store || copy_marker.is_some_and(|id| id.number > 0) {
             return Ok(());
         }
         self.write_channel_list(&ChannelList {

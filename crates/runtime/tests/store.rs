@@ -19,7 +19,7 @@ const FIRST_ENTRY_OFFSET: usize = 3 * PAGE_BYTES;
 
 fn create_batch(records: &[(&str, &str)]) -> WriteBatch {
     let records = records.iter().map(|&(key, value)| (key.into(), Some(value.into()))).collect();
-    WriteBatch { records, channel_list: None }
+    WriteBatch { records, ..WriteBatch::default() }
 }
 
 fn read_all_records(store: &dyn Store) -> Vec<(Vec<u8>, Vec<u8>)> {
@@ -265,7 +265,7 @@ fn bit_that_flips_in_an_open_store_is_neither_read_nor_rewritten() {
         let records = (0..20_000).map(|index| {
             (format!("key {index:05} ").into(), Some(format!("value {index:05} {:200}", "").into()))
         });
-        store.commit(&WriteBatch { records: records.collect(), channel_list: None }).unwrap();
+        store.commit(&WriteBatch { records: records.collect(), ..WriteBatch::default() }).unwrap();
         // The store is several times the size of its cache, so this evicts the first records.
         store.scan_backward(b"key 01", b"key 2", usize::MAX).unwrap();
         let bytes = read_bytes(&device);
@@ -408,7 +408,7 @@ proptest! {
                 drop(store);
                 store = RedbStore::open_backend(device.clone()).unwrap();
             }
-            let batch = WriteBatch { records, channel_list: None };
+            let batch = WriteBatch { records, ..WriteBatch::default() };
             store.commit(&batch).unwrap();
             model.apply(&batch);
         }

@@ -9,6 +9,7 @@ mod history_catalog;
 mod hub_channels;
 mod recovery_catalog;
 mod refill_catalog;
+mod restore_catalog;
 mod series_catalog;
 mod split_catalog;
 mod steps;

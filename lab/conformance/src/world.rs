@@ -358,6 +358,9 @@ impl World {
         let host = &self.hosts[node];
         let mut disk = Disk::clone(host.backup.as_ref().expect("the node has a backup"));
         (disk.list.is_restored, disk.list.copy_nonce) = (true, host.node.boot_count.into());
+        let mut batch = meshpay_protocol::WriteBatch::default();
+        batch.mark_store_as_copy();
+        disk.store.apply(&batch);
         self.replace_disk(node, disk);
     }
 

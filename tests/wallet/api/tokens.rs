@@ -10,7 +10,7 @@ use crate::api::http::{Response, exchange_text, format_request, open_connection,
 use crate::support::network::{Node, get_text, start_single_node};
 use crate::support::process::assert_contains;
 
-fn create_token(node: &Node, scope: &str) -> String {
+pub fn create_token(node: &Node, scope: &str) -> String {
     get_text(&node.run_json(&["token", "create", scope, "--scope", scope])["token"])
 }
 
@@ -18,7 +18,7 @@ fn format_scoped_request(node: &Node, token: &str, method: &str, path: &str) -> 
     format_request(node, method, path, "").replace(&node.home.read_token().unwrap(), token)
 }
 
-fn get_info(node: &Node, token: &str) -> Response {
+pub fn get_info(node: &Node, token: &str) -> Response {
     exchange_text(node, &format_scoped_request(node, token, "GET", "/v1/info"))
 }
 
@@ -155,7 +155,9 @@ fn revoked_token_stays_invalid_after_an_old_token_file_is_restored() {
 #[test]
 fn copied_token_file_holds_no_valid_token_until_one_is_created_again() {
     let (node, _directory) = start_single_node(|_| {});
-    let (till, path) = (create_token(&node, "till"), node.home.get_directory().join("tokens.toml"));
+    let till = create_token(&node, "till");
+    // A copy of the directory has a copy of the file's marker.
+    let path = node.home.get_directory().join("tokens.witness-1");
     let [moved_path, copy_path] = ["moved", "copy"].map(|name| path.with_file_name(name));
     std::fs::copy(&path, &copy_path).unwrap();
     std::fs::rename(&path, &moved_path).unwrap();

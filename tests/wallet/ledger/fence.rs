@@ -228,6 +228,14 @@ fn old_store_claims_the_part_of_a_saved_payment_without_its_relay() {
         network.advance_ledger_clock(OFF_LEDGER_MARGIN * 16 / 30);
         (0..3).for_each(|_| visit_ledger(&network.nodes[PAYEE]));
     }
+    // The payee knows that its store is old, so only its user starts the window, after the claim expiry (L8c).
+    assert_eq!(find_channel(&network, PAYEE, RELAY)["phase"], "closing");
+    close_channel(&network, [PAYEE, RELAY], &["--force", "--accept-risk"]);
+    for _ in 0..3 {
+        (0..3).for_each(|_| visit_ledger(&network.nodes[PAYEE]));
+        network.advance_ledger_clock(OFF_LEDGER_MARGIN * 16 / 30);
+    }
+    visit_ledger(&network.nodes[PAYEE]);
     assert_eq!(find_channel(&network, PAYEE, RELAY)["phase"], "closed");
     assert_eq!(get_payee_gain(&network, SPLIT_CENTS), SPLIT_CENTS, "the payee has every part");
 }

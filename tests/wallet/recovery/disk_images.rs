@@ -4,7 +4,8 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use meshpay_protocol::Identity;
+use meshpay_protocol::{Identity, WriteBatch};
+use meshpay_runtime::{Home, RedbStore, read_channel_list};
 use rustix::process::Signal;
 
 use crate::api::http::send_request;
@@ -15,13 +16,19 @@ use crate::support::process::wait_until;
 
 pub fn copy_as_image(home: &Path, image: &Path) {
     assert!(Command::new("cp").arg("-a").args([home, image]).status().unwrap().success());
-    // An image keeps the inode of the witness.
-    for name in fs::read_dir(home).unwrap().map(|entry| entry.unwrap().file_name()) {
-        if name.to_string_lossy().starts_with("channels.witness-") {
-            fs::remove_file(image.join(&name)).unwrap();
-            fs::hard_link(home.join(&name), image.join(&name)).unwrap();
-        }
-    }
+    // An image keeps the inodes of the copy markers, so the copies of the guarded files get the new ones.
+    let home = Home::new(image);
+    let list = read_channel_list(&home.get_channel_list_path()).unwrap();
+    let write_list =
+        |id| fs::write(home.get_channel_list_path(), list.encode_with_copy_marker(Some(id)));
+    home.get_list_markers().replace_marker(write_list, |cause| cause).unwrap();
+    let store = RedbStore::open_file(&home.get_store_path()).unwrap();
+    let write_store = |id| {
+        let mut batch = WriteBatch::default();
+        batch.put_copy_marker(id);
+        store.commit(&batch)
+    };
+    home.get_store_markers().replace_marker(write_store, Into::into).unwrap();
 }
 
 /// Takes an image of node 1, opens its channel with node 2 and calls `use_channel`. Node 1 then boots

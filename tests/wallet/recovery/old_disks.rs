@@ -204,7 +204,8 @@ fn copied_homes_use_their_reservation_without_the_ledger() {
         let (invoice_id, invoice) = network.nodes[2].create_invoice("1.00", "");
         for (digit, target) in [(index, &invoice), (index + 1, &address)] {
             let id = digit.to_string().repeat(32);
-            let payment = network.nodes[0].run_json(&["pay", target, "1.00", "--id", &id]);
+            let payment =
+                network.nodes[0].run_json(&["pay", target, "1.00", "--id", &id, "--first"]);
             assert_eq!(payment["reservation_id"], reservation["id"], "payment {id}");
         }
         network.nodes[2].wait_for_payment_status(&invoice_id, "paid");

@@ -166,7 +166,7 @@ impl Drop for ChannelReport<'_> {
 pub struct Network {
     pub nodes: Vec<Node>,
     ledger: Option<Process>,
-    ledger_address: String,
+    pub ledger_address: String,
     /// Dropped last, after the processes.
     pub directory: TempDir,
 }

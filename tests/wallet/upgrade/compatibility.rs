@@ -22,9 +22,11 @@ pub const VERSION_1_LOST: &[u8] = include_bytes!("releases/version-1-lost.tar.gz
 const VERSION_2: &[u8] = include_bytes!("releases/version-2.tar.gz");
 const VERSION_3: &[u8] = include_bytes!("releases/version-3.tar.gz");
 const VERSION_4: &[u8] = include_bytes!("releases/version-4.tar.gz");
+pub const VERSION_5: &[u8] = include_bytes!("releases/version-5.tar.gz");
 const VERSION_2_PARTS: &[u8] = include_bytes!("releases/version-2-parts.tar.gz");
 const VERSION_3_PARTS: &[u8] = include_bytes!("releases/version-3-parts.tar.gz");
 const VERSION_4_PARTS: &[u8] = include_bytes!("releases/version-4-parts.tar.gz");
+const VERSION_5_PARTS: &[u8] = include_bytes!("releases/version-5-parts.tar.gz");
 /// The stored status, the payer and the payee of each payment in the archives with open parts.
 const SPLIT_PAYMENTS: [(&str, usize, usize); 2] = [("committed", 0, 2), ("saved", 3, 4)];
 const ARCHIVE_IP: &str = "127.77.77.77";
@@ -241,6 +243,11 @@ fn homes_of_version_4_open_whole() {
     assert_homes_with_reservations_open_whole(VERSION_4);
 }
 
+#[test]
+fn homes_of_version_5_open_whole() {
+    assert_homes_with_reservations_open_whole(VERSION_5);
+}
+
 fn assert_homes_with_reservations_open_whole(archive: &[u8]) {
     let (mut network, manifest) = unpack_town(archive);
     for (index, node) in network.nodes.iter_mut().enumerate() {
@@ -327,6 +334,11 @@ fn town_of_version_4_redeems_its_claims_repeats_no_batch_and_pays_out() {
     assert_town_with_proposal_pays_out(VERSION_4);
 }
 
+#[test]
+fn town_of_version_5_redeems_its_claims_repeats_no_batch_and_pays_out() {
+    assert_town_with_proposal_pays_out(VERSION_5);
+}
+
 fn assert_town_with_proposal_pays_out(archive: &[u8]) {
     let (network, manifest) = start_town_and_redeem_claims(archive);
     let [proposer, vendor] = [0, 3].map(|index| get_text(&manifest["addresses"][index]));
@@ -362,6 +374,11 @@ fn town_of_version_4_finishes_the_open_parts_of_its_split_payments() {
     assert_open_parts_finish(VERSION_4_PARTS);
 }
 
+#[test]
+fn town_of_version_5_finishes_the_open_parts_of_its_split_payments() {
+    assert_open_parts_finish(VERSION_5_PARTS);
+}
+
 fn assert_open_parts_finish(archive: &[u8]) {
     let (mut network, manifest) = unpack_town(archive);
     for (status, payer, _) in SPLIT_PAYMENTS {
@@ -388,6 +405,11 @@ fn open_parts_of_version_3_are_paid_although_the_payees_or_the_relay_lose_their_
 #[test]
 fn open_parts_of_version_4_are_paid_although_the_payees_or_the_relay_lose_their_stores() {
     assert_open_parts_survive_lost_stores(VERSION_4_PARTS);
+}
+
+#[test]
+fn open_parts_of_version_5_are_paid_although_the_payees_or_the_relay_lose_their_stores() {
+    assert_open_parts_survive_lost_stores(VERSION_5_PARTS);
 }
 
 fn assert_open_parts_survive_lost_stores(archive: &[u8]) {

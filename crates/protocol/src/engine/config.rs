@@ -171,6 +171,12 @@ pub enum Defect {
     HubForwardAfterClose,
     /// A hub forwards before its last hop has answered, although it knows that its store is old.
     HubTrustsOldDisk,
+    /// A payer pays an unmarked id although its store is a copy, which may lack the failure of that id.
+    RetryOnCopiedStore,
+    /// A node starts a dispute window with the state of a store that it knows to be old.
+    ForceOldState,
+    /// A node leaves a channel unfrozen at the margin of a claim expiry, if it knows its store to be old.
+    NoOldStateFreeze,
     /// A hub ends its funding lock while a lock of the hub channel is unresolved.
     HubEndWithOpenLock,
     /// A hub claims only the balance that the funder has countersigned.

@@ -41,6 +41,12 @@ impl Outbox {
 
     pub fn put_channel_list(&mut self, list: ChannelList) {
         self.open.batch.channel_list = Some(list);
+        self.require_new_copy_marker();
+    }
+
+    /// Sets [`WriteBatch::needs_new_copy_marker`] for the open writes.
+    pub fn require_new_copy_marker(&mut self) {
+        self.open.batch.needs_new_copy_marker = true;
     }
 
     /// Reads `key`, with the writes that are not durable yet.

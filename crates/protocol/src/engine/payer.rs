@@ -383,6 +383,9 @@ impl Payer {
             scope.services.delete_payment_metadata(id);
             scope.services.outbox.delete(Key::ActivePayment(id));
             scope.services.outbox.put(Key::FinalPayment(id), &payment);
+            if matches!(payment.status, PaymentStatus::Failed(..)) {
+                scope.services.outbox.require_new_copy_marker();
+            }
             // The history accounts for the balance, and nobody knows what this payment did to it.
             let activity = Activity::Sent(Box::new(payment.clone()));
             match &payment.status {

@@ -84,6 +84,10 @@ define_keys! {
     AttemptedInvoices(peer: NodeKey, invoice_id: InvoiceId) = 27,
     /// The first boot with the restored channel list that has this `copy_nonce` (S9).
     RestoredBoot(nonce: u64) = 28,
+    /// The id of the store's copy marker, which only the host reads and writes (S9).
+    CopyMarker = 120,
+    /// Present from when the host finds that the store is a copy, until the next boot has noted that (S9).
+    CopiedStore = 121,
     /// The sequence of the first history entry after the last loss of history that was found.
     LossSequence = 30,
     /// The proof of a saved payment whose first hop has not settled (L3).

@@ -1,6 +1,7 @@
 //! The durable key-value store, as the I/O-free code sees it.
 
 mod channel_list;
+mod copy_marker;
 mod keys;
 pub mod migration;
 mod records;
@@ -9,6 +10,7 @@ mod signed;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
+pub use self::copy_marker::CopyMarkerId;
 pub(crate) use self::keys::Key;
 pub(crate) use self::records::{decode_record, read_record, scan_records};
 use crate::codec::DecodeError;
@@ -53,6 +55,9 @@ pub struct WriteBatch {
     pub records: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
     /// When present, replaces the channel list file atomically, before `records` are applied.
     pub channel_list: Option<ChannelList>,
+    /// Whether no peer would show a copy of the store that it lacks this batch, or only too late. The host then
+    /// replaces the store's copy marker (S9).
+    pub needs_new_copy_marker: bool,
 }
 
 impl WriteBatch {

@@ -45,7 +45,8 @@ pub struct Failure {
 }
 
 const INTERRUPTION_DETAILS: &str = "The payment was interrupted before it had paid anything: either \
-    its request did not reach the wallet, or the wallet restarted.";
+    its request did not reach the wallet, or the wallet restarted. A wallet that was restored or copied \
+    pays a chosen id only if it is marked as new, with `--first` or `is_first`.";
 
 struct Explanation {
     party: Option<Party>,

@@ -17,7 +17,7 @@ use super::handle::{Call, ReplySender, deduct_delay};
 use super::{Fault, NodeRuntime};
 use crate::RedbStore;
 use crate::clock::get_system_time;
-use crate::copy_marker::save_channel_list;
+use crate::copy_marker::commit_batch;
 use crate::link::{LinkDriver, LinkEvent};
 use crate::model::{ErrorBody, ErrorCode, Text};
 
@@ -120,7 +120,9 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         loop {
             self.drain_outputs()?;
             if !self.is_committing {
-                return Ok(());
+                // Every copy of the running node's store must mismatch, whatever it lacks (S9).
+                let batch = WriteBatch { needs_new_copy_marker: true, ..WriteBatch::default() };
+                return commit_batch(&self.runtime.home, &self.store, batch);
             }
             let joined = self.tasks.join_next().await.expect("a commit is in progress");
             self.finish_task(joined)?;
@@ -278,12 +280,7 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         self.is_committing = true;
         self.tasks.spawn_blocking(move || {
             let start = Instant::now();
-            if let Some(channel_list) = &batch.channel_list {
-                save_channel_list(&home, channel_list)?;
-            }
-            if !batch.records.is_empty() {
-                store.commit(&batch).map_err(|error| Fault::from_database_error(&home, error))?;
-            }
+            commit_batch(&home, &store, batch)?;
             handle.metrics.commit_duration.observe(start.elapsed().as_secs_f64());
             Ok(Input::Committed)
         });

@@ -98,7 +98,7 @@ impl RedbStore {
             && let Some((key, value)) = find_history_loss(&store).map_err(convert_store_error)?
         {
             let records = [(key, Some(value))].into();
-            store.commit(&WriteBatch { records, channel_list: None })?;
+            store.commit(&WriteBatch { records, ..WriteBatch::default() })?;
         }
         Ok(store)
     }

@@ -22,6 +22,8 @@ pub(super) enum Request {
     Attempt(&'static [NodeIndex]),
     /// Sends the id of the first payment again, with no mark and for these cents.
     Resend(u64),
+    /// Sends the request of the first payment again with no mark, even if it was shown as failed.
+    ResendUnmarked,
     /// Makes the first node of the path reserve the cents at the last one.
     Reserve(&'static [NodeIndex], u64),
     /// Pays as [`Request::Pay`] does, with a voucher if a reservation is open.
@@ -399,6 +401,9 @@ impl Request {
             }
             Self::PayInSeries(path, failure_count) => world.pay_in_series(path, failure_count),
             Self::Resend(cents) => world.resend_payment(0, cents),
+            Self::ResendUnmarked => {
+                world.request_payment_as(0, meshpay_protocol::IdUse::FirstOrRepeat)
+            }
             Self::Attempt(path) => world.start_attempt(0, path),
             Self::Reserve(path, cents) => _ = world.reserve(path, cents),
             Self::PayByVoucher(ends, cents) => {

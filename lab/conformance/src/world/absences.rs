@@ -2,6 +2,7 @@
 
 use meshpay_protocol::limits::CLAIM_PERIOD;
 
+use super::oracle::require;
 use super::{DAY, LEDGER_SYNC_INTERVAL, NodeIndex, Violation, World};
 
 /// What happens between a state and its healing.
@@ -34,6 +35,34 @@ impl World {
         let mut world = self.to_partitioned();
         world.run_honest_nodes()?;
         world.check_sales()
+    }
+
+    /// Checks every promise after two sync intervals in which only the nodes that have lost a disk reach the ledger (L8c).
+    pub(crate) fn check_absence_of_intact_nodes(&self) -> Result<(), Violation> {
+        let mut world = self.clone();
+        world.sync_in_partition(2, |node| self.hosts[node].has_lost_disk);
+        world.heal()
+    }
+
+    /// Checks that node 1 loses nothing if node 2 returns to it only after every claim expiry (L4).
+    pub(crate) fn check_relay_after_absence_of_payee(&self) -> Result<(), Violation> {
+        let mut world = self.clone();
+        world.sync_in_partition(5, |node| node != 2);
+        world.run_honest_nodes()?;
+        world.settle_on_ledger()?;
+        let gain = world.compute_gain(1);
+        require(gain >= 0, Violation::WrongBalance { node: 1, gain })
+    }
+
+    /// Lets `interval_count` sync intervals pass, in which no message arrives and only some nodes sync.
+    fn sync_in_partition(&mut self, interval_count: usize, is_online: impl Fn(NodeIndex) -> bool) {
+        for index in 0..=interval_count {
+            self.advance_time(u32::from(index > 0) * LEDGER_SYNC_INTERVAL);
+            self.iter_nodes()
+                .filter(|node| is_online(*node))
+                .for_each(|node| self.sync_ledger(node));
+        }
+        self.drop_packets();
     }
 
     fn to_partitioned(&self) -> Self {

@@ -188,7 +188,7 @@ impl World {
 
     /// The nodes close by their own rules first. Then they close what they still have with
     /// dishonest peers, so that only the ledger's payouts count.
-    fn settle_on_ledger(&mut self) -> Result<(), Violation> {
+    pub(super) fn settle_on_ledger(&mut self) -> Result<(), Violation> {
         for _ in 0..HEALING_INTERVAL_COUNT {
             self.complete_recovery();
             self.sync_with_honest_nodes();

@@ -39,6 +39,7 @@ mod lost_draws;
 mod lost_filings;
 mod lost_part;
 mod models;
+mod old_states;
 mod part_proofs;
 mod payment;
 mod pruning;

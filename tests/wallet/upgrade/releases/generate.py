@@ -2,9 +2,9 @@
 """Writes version-N.tar.gz: five homes and a ledger that lose power in mid-payment.
 
 Usage: generate.py N MESHPAY, where MESHPAY is a build of commit e099bb6 for format version 1, of
-cdf1f41 for version 2, of a627776 for version 3, or of 79fe7d01 for version 4. Needs libfaketime.
-An archive is never regenerated; this script records how each was made. N may also be 1-lost,
-3-unused, 2-parts, 3-parts or 4-parts.
+cdf1f41 for version 2, of a627776 for version 3, of 79fe7d01 for version 4, or of aaea801f for
+version 5. Needs libfaketime. An archive is never regenerated; this script records how each was
+made. N may also be 1-lost, 3-unused, 2-parts, 3-parts, 4-parts or 5-parts.
 """
 
 import glob
@@ -260,6 +260,12 @@ def run_version_3():
     run_version_2()
 
 
+def run_version_5():
+    """Like 3, and node 3 has a till's token."""
+    manifest["till_token"] = run_wallet(3, "token", "create", "front", "--scope=till")["token"]
+    run_version_3()
+
+
 def run_version_1_with_lost_stores() -> None:
     """Nodes 0, 3 and 4 lose their stores and resume. The lost payments of 3 and 4 sum to zero."""
     for link in CHANNELS:
@@ -330,6 +336,8 @@ try:
         "3-unused": run_version_3_with_unused_channel,
         "4": run_version_3,
         "4-parts": run_with_open_parts,
+        "5": run_version_5,
+        "5-parts": run_with_open_parts,
     }[NAME]()
     manifest["time"] = run_wallet(0, "status")["node"]["time"]
 finally:

@@ -120,7 +120,7 @@ mod tests {
     fn migrate_record(version: u8, fields: impl serde::Serialize) -> PolicyRecord {
         let records = [(vec![WALLET_KEY], Some(encode_versioned(version, &fields)))].into();
         let mut store = MemoryStore::default();
-        store.apply(&WriteBatch { records, channel_list: None });
+        store.apply(&WriteBatch { records, ..WriteBatch::default() });
         decode_stored(&migrate_store(&store).next().unwrap().unwrap().1).unwrap()
     }
 

@@ -63,7 +63,8 @@ impl ChannelSet {
     }
 
     /// Advances every close after a sync at `ledger_time`, and forces that of each channel with a lock
-    /// that nears its claim expiry, and of each in `due_ids`. The caller stores the consents before the next sync.
+    /// that nears its claim expiry, and of each in `due_ids`. Such a channel is only frozen if its state is
+    /// [known to be old](is_state_rolled_back). The caller stores the consents before the next sync.
     /// `is_forwarded` tells whether a gateway has carried the sync.
     pub fn advance_closes(
         &mut self,
@@ -75,9 +76,11 @@ impl ChannelSet {
         let mut next_hops = None;
         for id in Vec::from_iter(self.iter().filter(|it| !it.is_closed()).map(|it| it.id)) {
             let channel = &self[id];
-            let is_expiring = due_ids.contains(&id)
+            let is_rolled_back = is_state_rolled_back(services, channel);
+            let is_expiring = (due_ids.contains(&id)
                 || (channel.find_first_claim_expiry())
-                    .is_some_and(|expiry| expiry <= ledger_time + OFF_LEDGER_MARGIN);
+                    .is_some_and(|expiry| expiry <= ledger_time + OFF_LEDGER_MARGIN))
+                && !(is_rolled_back && services.config.has_defect(Defect::NoOldStateFreeze));
             // A consent would freeze the channel, and its lock would need another window (L9c).
             let is_deferred = is_forwarded
                 && !is_expiring
@@ -100,8 +103,11 @@ impl ChannelSet {
                 self.touch(id).is_consent_deferred = is_deferred;
                 services.outbox.push(Effect::ChannelChanged(self[id].peer_address));
             }
-            if is_expiring && self[id].close_intent != CloseIntent::Unilateral {
-                self.close_channel(id, true).expect("the channel is known");
+            // A window would pay an old state if the peer is away. The freeze alone keeps the locks safe (L8c).
+            let force = !is_rolled_back || services.config.has_defect(Defect::ForceOldState);
+            let intent = if force { CloseIntent::Unilateral } else { CloseIntent::Cooperative };
+            if is_expiring && self[id].close_intent < intent {
+                self.close_channel(id, force).expect("the channel is known");
             }
             if let Some(consent) = consent.filter(|_| consent != self[id].consent) {
                 self.set_consent(id, consent, ledger_time);
@@ -215,6 +221,12 @@ impl ChannelSet {
         }
         is_mergeable && self.check_refills(services, id, update)
     }
+}
+
+/// Whether the store was found old or copied, and `channel` has not resumed since.
+fn is_state_rolled_back(services: &Services, channel: &Channel) -> bool {
+    let resumed_boot = services.get_channel_metadata(channel.id).resumed_boot;
+    !channel.is_resumed && resumed_boot < services.history_verifier.get_rollback_boot()
 }
 
 /// Whether an open lock of `channel` is within its shortest default grace period at `ledger_time`. Its

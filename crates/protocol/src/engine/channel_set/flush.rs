@@ -118,6 +118,9 @@ impl ChannelSet {
         list.splice(0..0, droppable.iter().map(|index| Operation::Drop { index: *index }));
         let channel = self.touch(id);
         assert!(channel.can_propose(), "only a resumed end that is not frozen signs a list");
+        if list.iter().any(|operation| is_hub_payout(channel, operation)) {
+            services.outbox.require_new_copy_marker();
+        }
         channel.copy.propose(list);
         channel.is_dirty = true;
         channel.pending_since = Some(now);
@@ -224,4 +227,15 @@ impl ChannelSet {
             services.send_on_channel(&self[id], message, topic);
         }
     }
+}
+
+/// Whether `operation` on `channel` redeems or ends a reservation of which this node is the hub. A copy of the store
+/// from before it would forward that money again (H5).
+fn is_hub_payout(channel: &Channel, operation: &Operation) -> bool {
+    let (Operation::Redeem { index, .. } | Operation::End { index, .. }) = operation else {
+        return false;
+    };
+    channel.peer_state().funding.get(*index).is_some_and(|entry| {
+        entry.lock.condition.is_routable() && entry.lock.get_next_hop(&channel.identity).is_none()
+    })
 }

@@ -251,9 +251,12 @@ impl Payer {
         is_forgotten
     }
 
-    /// Whether the active payment `id` must not pay, because lost history may hold its failure (S8).
+    /// Whether the active payment `id` must not pay, because a lost copy of the store may hold its failure (S8).
     pub(super) fn may_repeat_failure(&self, scope: &Scope<'_>, id: PaymentId) -> bool {
-        !self.active[&id].may_retry && self.get_history_state(scope, id) == HistoryState::Lost
+        let active = &self.active[&id];
+        let is_copied = scope.services.history_verifier.is_copied_after(active.provenance.since)
+            && !scope.services.config.has_defect(Defect::RetryOnCopiedStore);
+        !active.may_retry && (is_copied || self.get_history_state(scope, id) == HistoryState::Lost)
     }
 
     /// Whether the store shows every request with the id of the active payment `id`.

@@ -97,6 +97,9 @@ struct HistoryVerifierRecord {
     /// The last boot that found records of each scope missing. They precede that boot's start.
     #[n(1)]
     losses: BTreeMap<HistoryScope, BootIndex>,
+    /// The last boot that started from a copy of the store, as the host has found (S9).
+    #[n(2)]
+    copy_boot: Option<BootIndex>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -140,12 +143,14 @@ impl HistoryVerifier {
     ) -> Result<Self, StoreError> {
         let stored_record = outbox.get(store, Key::HistoryVerifier)?;
         let is_wiped = stored_record.is_none() && list.has_store && !list.channels.is_empty();
+        let is_copy = outbox.get::<()>(store, Key::CopiedStore)?.is_some()
+            || stored_record.is_none() && list.is_restored;
         let mut record = match stored_record {
             Some(record) => record,
             None => {
                 let (boot, loss) = (BootIndex::UNNUMBERED, outbox.get(store, Key::HistoryLoss)?);
                 let losses = loss.map(|()| (HistoryScope::All, boot)).into_iter().collect();
-                HistoryVerifierRecord { boot, losses }
+                HistoryVerifierRecord { boot, losses, copy_boot: None }
             }
         };
         record.boot.0 += 1;
@@ -153,7 +158,12 @@ impl HistoryVerifier {
             record.losses.insert(HistoryScope::All, record.boot);
             outbox.put(Key::LossSequence, &0_u64);
         }
+        if is_copy {
+            record.copy_boot = Some(record.boot);
+            outbox.delete(Key::CopiedStore);
+        }
         outbox.put(Key::HistoryVerifier, &record);
+        outbox.require_new_copy_marker();
         let mut restored_boot = None;
         if list.is_restored {
             let key = Key::RestoredBoot(list.copy_nonce);
@@ -209,9 +219,20 @@ impl HistoryVerifier {
         self.record.losses.get(&HistoryScope::All).copied()
     }
 
-    /// Returns whether this boot has found the state of a channel missing, or has a restored channel list.
+    /// Returns whether this boot has found the store old or copied, or has a restored channel list.
     pub fn has_old_store(&self) -> bool {
-        self.get_loss_boot() == Some(self.record.boot) || self.restored_boot.is_some()
+        self.get_rollback_boot() == Some(self.record.boot) || self.restored_boot.is_some()
+    }
+
+    /// Returns the last boot that found the store copied, or the state of a channel missing.
+    pub fn get_rollback_boot(&self) -> Option<BootIndex> {
+        self.get_loss_boot().max(self.record.copy_boot)
+    }
+
+    /// Returns whether a boot after `since` started from a copy of the store. No source shows the failed
+    /// payments that such a copy lacks.
+    pub fn is_copied_after(&self, since: BootIndex) -> bool {
+        self.record.copy_boot > Some(since)
     }
 
     /// Makes the questions in the scope of `source` wait for its answer.

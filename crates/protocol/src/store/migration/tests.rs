@@ -34,7 +34,7 @@ fn compute_digest(bytes: &[u8]) -> [u8; 8] {
 fn migrate_entries(entries: impl IntoIterator<Item = Entry>) -> Result<Vec<Entry>, StoreError> {
     let records = entries.into_iter().map(|(key, value)| (key, Some(value))).collect();
     let mut store = MemoryStore::default();
-    store.apply(&WriteBatch { records, channel_list: None });
+    store.apply(&WriteBatch { records, ..WriteBatch::default() });
     migrate_store(&store).collect()
 }
 
@@ -127,7 +127,7 @@ fn channel_lists_of_format_4_convert_to_their_golden_bytes() {
         let converted = convert_channel_list(&file[..file.len() - 32]).unwrap().unwrap();
         assert_eq!(compute_digest(&converted), *expected);
         let (list, copy_marker) = ChannelList::decode_with_copy_marker(&file).unwrap();
-        assert_eq!(copy_marker, Some(Digest([9; 32])));
+        assert_eq!(copy_marker.map(|id| id.digest), Some(Digest([9; 32])));
         assert_eq!(ChannelList::decode(&list.encode()), Ok(list));
     }
 }
