@@ -11,6 +11,7 @@ pub mod key_file;
 pub mod logging;
 pub mod port_successor;
 pub mod power;
+pub mod root_commands;
 pub mod runtime;
 pub mod stalls;
 pub mod start_and_stop;

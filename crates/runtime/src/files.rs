@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::Path;
 use std::str::FromStr;
 use std::time::{Duration, Instant};
@@ -30,7 +30,11 @@ impl FileLock {
     /// Locks the edits of the file at `path`, which is replaced by each, through a second file.
     pub fn acquire_beside(path: &Path, timeout: Duration) -> Result<Self, HomeError> {
         let lock_path = path.with_extension("lock");
-        let file = File::options().append(true).create(true).mode(0o600).open(&lock_path);
+        // Only a new file changes its owner, since an existing name may be a link to any file.
+        let file = match File::options().write(true).create_new(true).mode(0o600).open(&lock_path) {
+            Err(cause) if cause.kind() == io::ErrorKind::AlreadyExists => File::open(&lock_path),
+            result => result.and_then(|file| inherit_owner(&file, &lock_path).map(|()| file)),
+        };
         Self::acquire(file.map_err(HomeError::wrap_io(&lock_path))?, &lock_path, timeout)
     }
 
@@ -134,6 +138,7 @@ pub fn write_durably(path: &Path, content: &[u8]) -> Result<(), HomeError> {
 pub(crate) fn replace_file(path: &Path, content: &[u8], is_durable: bool) -> Result<(), HomeError> {
     let temporary_path = path.with_added_extension("tmp");
     let result = create_private_file(&temporary_path).and_then(|mut file| {
+        inherit_owner(&file, path)?;
         file.write_all(content)?;
         if is_durable {
             file.sync_all()?;
@@ -142,4 +147,17 @@ pub(crate) fn replace_file(path: &Path, content: &[u8], is_durable: bool) -> Res
         if is_durable { sync_parent_directory(path) } else { Ok(()) }
     });
     result.map_err(HomeError::wrap_io(path))
+}
+
+/// If root has created `file` at `path`, gives it to the owner of its directory, whose node must be able to read it.
+fn inherit_owner(file: &File, path: &Path) -> io::Result<()> {
+    if file.metadata()?.uid() != 0 {
+        return Ok(());
+    }
+    let directory = fs::metadata(path.with_file_name("."))?;
+    if directory.uid() == 0 {
+        Ok(())
+    } else {
+        fchown(file, Some(directory.uid()), Some(directory.gid()))
+    }
 }
