@@ -17,3 +17,4 @@ pub mod stuck_locks;
 pub mod superseded_channels;
 pub mod voucher_draws;
 pub mod vouchers;
+pub mod wrong_ledger_key;

@@ -50,7 +50,8 @@ pub(crate) fn is_channel_list_copy(home: &Home) -> bool {
 
 /// Reads the channel list for a boot, marks it as restored if it is a copy, and gives it a copy marker.
 /// `has_history` says whether the store has a history entry, which takes a channel.
-/// Fails without a write if a new or copied list is not that of `key`, or if the list has another key than `ledger_key`.
+/// Fails without a write if a new or copied list is not that of `key`, or if the list has another key than `ledger_key`,
+/// or only channels of another.
 pub(crate) fn load_channel_list(
     home: &Home,
     key: NodeKey,
@@ -73,6 +74,18 @@ pub(crate) fn load_channel_list(
     {
         let cause = format!(
             "the wallet's ledger has the key {listed}, but `ledger_key` in config.toml is {given}"
+        );
+        return Err(HomeError::wrap_invalid(&path)(cause));
+    }
+    let signers = || list.channels.iter().map(|listing| listing.certificate.signer);
+    if let Some((given, signer)) = ledger_key.zip(signers().next())
+        && list.ledger_key.is_none()
+        && signers().all(|signer| signer != given)
+    {
+        let cause = format!(
+            "`ledger_key` in config.toml is {given}, which has certified none of the wallet's channels; their peers \
+             name {signer}. Copy the ledger key, not the account key. If it is right, remove `ledger_key` \
+             until a direct ledger sync, or move this file away"
         );
         return Err(HomeError::wrap_invalid(&path)(cause));
     }

@@ -233,7 +233,7 @@ impl LedgerClient {
         let is_trusted = scope.services.config.has_defect(Defect::TrustRecoveredList);
         let is_first_view =
             scope.channels.record_view(view.complete_peers.as_deref().filter(|_| !is_trusted));
-        self.key = Some(signed.signer);
+        let is_new_key = self.key.replace(signed.signer).is_none();
         self.is_restored &= view.complete_peers.is_some();
         scope.channels.pin_ledger_key(signed.signer);
         let signed_time =
@@ -263,6 +263,10 @@ impl LedgerClient {
                 ),
                 None => changed.extend(update_listing(scope, listing)?),
             }
+        }
+        if is_new_key {
+            let ids = Vec::from_iter(scope.channels.iter().map(|channel| channel.id));
+            ids.into_iter().try_for_each(|id| record_payout(scope, id))?;
         }
         for (id, attestation) in &view.attestations {
             if let Some(channel) = scope.channels.get(*id) {
@@ -474,6 +478,10 @@ fn update_listing(
 fn record_payout(scope: &mut Scope<'_>, id: ChannelId) -> Result<(), StoreError> {
     let channel = &scope.channels[id];
     let LedgerStatus::Closed(outcome) = channel.get_status() else { return Ok(()) };
+    // Any other certifier may be the peer itself, and an entry is permanent (S9g).
+    if scope.channels.ledger_key != Some(channel.get_listing().certificate.signer) {
+        return Ok(());
+    }
     let (total, peer) = (outcome.payouts[channel.copy.side], channel.peer().key);
     let paid_by_ledger = channel.iter_locks(channel.peer_side()).filter(|known| {
         known.proof.is_some() && channel.peer_state().get_open_lock(known.index).is_some()
