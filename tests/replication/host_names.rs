@@ -27,12 +27,13 @@ fn start_named_cluster(name_server: &NameServer) -> (Cluster, String) {
 }
 
 #[test]
-#[ignore = "slow"]
 fn cluster_elects_a_leader_without_its_name_server() {
     let name_server = NameServer::create();
     let (mut cluster, _) = start_named_cluster(&name_server);
+    for process in cluster.processes.iter().flatten() {
+        HOSTS.iter().for_each(|host| name_server.wait_for_answer(process, host));
+    }
     name_server.stop_answering();
-    HOSTS.iter().for_each(|host| name_server.wait_for_blocked_lookup(host));
     cluster.kill(cluster.wait_until_healthy());
     wait_until("a new leader serves", || cluster.run_command(&["audit"]).code == Some(0));
 }

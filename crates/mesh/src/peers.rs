@@ -146,6 +146,11 @@ impl Peers {
         [phones.clone().filter(|(_, location)| location.is_leaf()).count(), phones.count()]
     }
 
+    pub fn iter_leaves(&self) -> impl Iterator<Item = Address> {
+        let leaves = self.channel_peers.iter().filter(|(_, (_, location))| location.is_leaf());
+        leaves.map(|(address, _)| *address)
+    }
+
     pub fn get_channel_peer_count(&self) -> usize {
         self.channel_peers.len()
     }

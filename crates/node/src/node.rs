@@ -13,7 +13,7 @@ mod town;
 
 use std::time::Duration;
 
-use meshpay_base::{Instant, NodeKind, Now};
+use meshpay_base::{Instant, MAX_INTERACTIVE_TIMEOUT, NodeKind, Now};
 use meshpay_mesh::{Mesh, MeshConfig};
 use meshpay_protocol::codec::hash;
 use meshpay_protocol::ledger::ChannelList;
@@ -39,6 +39,7 @@ use crate::peers::own_address::AddressBuilder;
 use crate::peers::reachability::Reachability;
 use crate::peers::{PeerView, Peers};
 use crate::power::Power;
+use crate::power::wake::{DeferredWork, WakeQueue};
 use crate::refill_policy::RefillPolicy;
 use crate::reservations::Reservations;
 use crate::reservations::policy::PolicyDriver;
@@ -71,6 +72,7 @@ pub struct Node {
     policy_driver: PolicyDriver,
     probes: Probes,
     power: Power,
+    wake_queue: WakeQueue,
     town: Town,
     outputs: OutputQueue,
     /// Whether an input arrived since the components last exchanged their outputs.
@@ -79,6 +81,7 @@ pub struct Node {
     timer_deadline: Option<Instant>,
     rejection_counts: RejectionCounts,
     commit_count: u64,
+    is_committing: bool,
 }
 
 impl Node {
@@ -171,6 +174,7 @@ impl Node {
                 .then(|| PoolingTimer::start(now.monotonic)),
             probes: Probes::new(identity.clone(), derive_seed("probes")),
             power: Power::new(now.monotonic, kind, config.power),
+            wake_queue: WakeQueue::default(),
             transport: Transport::new(
                 now.monotonic,
                 mesh,
@@ -193,6 +197,7 @@ impl Node {
             timer_deadline: Some(now.monotonic),
             rejection_counts: RejectionCounts::default(),
             commit_count: 0,
+            is_committing: false,
             config,
         };
         // The engine reports its channels after the first commit, and a request may precede that.
@@ -211,6 +216,8 @@ impl Node {
         store: &dyn Store,
     ) -> Result<(), StoreError> {
         let instant = now.monotonic;
+        // Any input may bring the first route after a wake.
+        self.needs_exchange |= self.wake_queue.is_waiting();
         match input {
             Input::LinkUp { link, kind, mtu_bytes } => {
                 self.transport.handle_link_up(instant, link, kind, mtu_bytes)
@@ -233,8 +240,7 @@ impl Node {
             Input::Timeout => self.handle_timeout(now, store)?,
             Input::Request { id, request } => {
                 self.needs_exchange = true;
-                self.wake_for_request(instant, &request);
-                self.handle_request(now, store, id, request)?;
+                self.admit_request(now, store, id, request)?;
             }
             Input::RequestsAbandoned(ids) => {
                 self.needs_exchange = true;
@@ -256,7 +262,11 @@ impl Node {
             }
             Input::Committed => {
                 self.needs_exchange = true;
+                self.is_committing = false;
                 self.engine.finish_commit();
+            }
+            Input::Ledger(Err(error)) if self.wake_queue.is_waiting() => {
+                self.wake_queue.defer_work(instant, DeferredWork::SyncFailure(error), None)
             }
             Input::Ledger(answer) => {
                 self.needs_exchange = true;
@@ -285,7 +295,11 @@ impl Node {
                 break;
             }
             self.update_power_state(now.monotonic);
+            self.run_deferred_work(now, store)?;
             self.exchange_outputs(now, store);
+            if !self.needs_exchange {
+                self.sleep_if_due(now.monotonic);
+            }
             self.timer_deadline = self.compute_next_deadline();
         }
         Ok(self.outputs.pop().or_else(|| {
@@ -354,8 +368,20 @@ impl Node {
     ) -> T {
         let context = NodeContext::new(now, store, &self.transport, &self.peers.reachability);
         let result = call(&mut self.engine, context.as_engine_context());
-        self.transport.expedite_lock_offers(&mut self.engine, now.monotonic, false);
+        self.follow_lock_offers(now.monotonic, false);
         result
+    }
+
+    /// Hastens what the engine's latest lock offers wait for. With `is_urgent`, their locks go before
+    /// those of remote payments on every hop.
+    fn follow_lock_offers(&mut self, now: Instant, is_urgent: bool) {
+        for offer in self.engine.take_lock_offers() {
+            // A lock with more time is sent to a sleeping peer, and so tests it.
+            if offer.time_left <= MAX_INTERACTIVE_TIMEOUT {
+                self.test_sleeping_peer(now, offer.peer);
+            }
+            self.transport.expedite_exchange(&mut self.engine, now, offer, is_urgent);
+        }
     }
 
     fn get_peer_view(&self, now: Instant) -> PeerView<'_> {

@@ -27,6 +27,13 @@ pub(crate) struct Payments {
 }
 
 impl Payments {
+    /// Whether a client waits for a payment, a quote or the funds.
+    pub fn has_client(&self) -> bool {
+        self.waiters.get_next_deadline().is_some()
+            || !self.quotes.is_empty()
+            || self.funds_probes.get_next_deadline().is_some()
+    }
+
     /// Returns when a payment, a quote or a probe of the funds must next advance.
     pub fn get_stage_deadline(&self) -> Option<Instant> {
         let deadlines = [

@@ -1,8 +1,12 @@
 //! Whether a phone relays, and when it may sleep. docs/internals/power.md describes the states.
 
+pub(crate) mod wake;
+
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use meshpay_base::{Instant, NodeKind};
+use meshpay_base::{Instant, MAX_INTERACTIVE_TIMEOUT, NodeKind};
+use meshpay_protocol::SecretHash;
 use serde::{Deserialize, Serialize};
 
 /// How long a phone whose system suspends it must be in use before it relays. Most uses are shorter,
@@ -14,6 +18,15 @@ pub(crate) const REQUEST_AWAKE_TIME: Duration = Duration::from_secs(20);
 const QUIET_TIME: Duration = Duration::from_secs(10);
 /// Payment messages keep it awake for at most this long after the last other reason.
 const MAX_EXTENSION: Duration = Duration::from_secs(60);
+/// A message that it owes keeps it awake for at most this long beyond that, since a link may be stalled.
+const MAX_DRAIN_TIME: Duration = Duration::from_secs(10);
+/// The longest that a client's wait keeps it awake. It exceeds two direct syncs and one through a gateway.
+const MAX_CLIENT_WAIT: Duration = Duration::from_secs(120);
+/// How often it looks whether a message is still owed, and whether a client or a payment still waits.
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const WAIT_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// It is awake for this long before the deadline of a pending payment, which so has a last chance.
+const DEADLINE_AWAKE_TIME: Duration = MAX_INTERACTIVE_TIMEOUT;
 /// The longest that an invoice keeps it awake.
 pub(crate) const MAX_INVOICE_AWAKE_TIME: Duration = Duration::from_secs(900);
 /// While a payment or a lock is open, the interval of the check-ins starts at this and doubles.
@@ -85,18 +98,35 @@ pub(crate) enum Workload {
     AwaitsCarrier,
 }
 
+/// What a leaf whose awake time has ended has not finished.
+#[derive(Debug)]
+pub(crate) struct PendingWork {
+    /// Whether a message waits for a commit, for its delay or for its link.
+    pub owes_message: bool,
+    /// Whether a request waits for another node or the ledger.
+    pub has_open_request: bool,
+    /// The earliest deadline of an own payment that is not decided.
+    pub payment_deadline: Option<Instant>,
+    pub lock_hashes: BTreeSet<SecretHash>,
+    pub workload: Workload,
+}
+
 #[derive(Debug)]
 pub(crate) struct Power {
     kind: NodeKind,
     pub options: PowerOptions,
     device: DeviceStatus,
     screen_changed_at: Instant,
-    /// Until when a request, the screen or a check-in keeps a leaf awake.
+    /// When the user last wanted something.
+    used_at: Instant,
+    /// Until when a request, the screen, a check-in or a wait keeps a leaf awake.
     awake_until: Instant,
     /// The same for payment messages.
     extended_until: Instant,
     /// The next interval of the check-ins while a payment or a lock is open.
     busy_interval: Duration,
+    /// The locks that were open when the leaf last fell asleep.
+    lock_hashes: BTreeSet<SecretHash>,
     /// The end of the present or last wait for a carrier, until the leaf is idle or used again.
     carrier_deadline: Option<Instant>,
     state: PowerState,
@@ -109,9 +139,11 @@ impl Power {
             options,
             device: DeviceStatus::default(),
             screen_changed_at: now,
+            used_at: now,
             awake_until: now + REQUEST_AWAKE_TIME,
             extended_until: now,
             busy_interval: FIRST_BUSY_INTERVAL,
+            lock_hashes: BTreeSet::new(),
             carrier_deadline: None,
             state: PowerState::Relaying,
         }
@@ -143,12 +175,14 @@ impl Power {
     /// Wakes a leaf for `duration`, because its user wants something.
     pub fn keep_awake(&mut self, now: Instant, duration: Duration) {
         self.awake_until = self.awake_until.max(now + duration);
+        self.used_at = now;
         (self.busy_interval, self.carrier_deadline) = (FIRST_BUSY_INTERVAL, None);
     }
 
     /// Keeps a leaf awake for the answer to a payment message that has arrived.
     pub fn record_payment_message(&mut self, now: Instant) {
-        self.extended_until = (now + QUIET_TIME).min(self.awake_until + MAX_EXTENSION);
+        let until = (now + QUIET_TIME).min(self.awake_until + MAX_EXTENSION);
+        self.extended_until = self.extended_until.max(until);
     }
 
     /// When the state changes without an input.
@@ -163,8 +197,8 @@ impl Power {
         }
     }
 
-    /// Brings the state up to date.
-    pub fn update_state(&mut self, now: Instant, get_workload: impl FnOnce() -> Workload) {
+    /// Brings the state up to date. Only [`Self::try_sleep`] lets a leaf fall asleep.
+    pub fn update_state(&mut self, now: Instant) {
         let is_available = !self.device.is_background_restricted
             || self.device.is_screen_on && now - self.screen_changed_at >= MIN_RELAY_SCREEN_TIME;
         if self.kind == NodeKind::Kiosk || self.may_relay() && is_available {
@@ -179,27 +213,48 @@ impl Power {
         }
         if self.device.is_screen_on || now < self.get_sleep_time() {
             self.state = PowerState::Awake;
-        } else if !self.is_asleep() {
-            self.state = self.choose_idle_state(now, get_workload());
         }
     }
 
-    /// The state of a leaf whose awake time has ended.
-    fn choose_idle_state(&mut self, now: Instant, workload: Workload) -> PowerState {
-        let mut interval = Duration::from_secs(self.options.check_in_interval_s.into());
-        if workload == Workload::Idle {
-            self.carrier_deadline = None;
-        } else if workload == Workload::AwaitsCarrier
+    /// Whether this is an awake leaf whose time has ended.
+    pub fn is_sleep_due(&self, now: Instant) -> bool {
+        self.state == PowerState::Awake && !self.device.is_screen_on && self.get_sleep_time() <= now
+    }
+
+    /// Lets a leaf whose sleep is due fall asleep, or gives it more time for `work`.
+    pub fn try_sleep(&mut self, now: Instant, work: PendingWork) {
+        let last_wake_at = (work.payment_deadline.filter(|deadline| now < *deadline))
+            .map(|deadline| deadline - DEADLINE_AWAKE_TIME);
+        if work.has_open_request && now < self.used_at + MAX_CLIENT_WAIT
+            || last_wake_at.is_some_and(|wake_at| wake_at <= now)
+        {
+            self.awake_until = now + WAIT_POLL_INTERVAL;
+        } else if work.workload == Workload::AwaitsCarrier
             && !self.device.is_background_restricted
             && now < *self.carrier_deadline.get_or_insert(now + MAX_CARRIER_WAIT)
         {
-            self.extended_until = now + QUIET_TIME;
-            return PowerState::Awake;
+            self.awake_until = now + QUIET_TIME;
+        } else if work.owes_message && now < self.awake_until + MAX_EXTENSION + MAX_DRAIN_TIME {
+            self.extended_until = now + DRAIN_POLL_INTERVAL;
         } else {
-            interval = interval.min(self.busy_interval);
-            self.busy_interval = 2 * interval;
+            let check_in_at = now + self.take_check_in_interval(work);
+            let check_in_at = last_wake_at.map_or(check_in_at, |wake_at| wake_at.min(check_in_at));
+            self.state = PowerState::Asleep { check_in_at };
         }
-        PowerState::Asleep { check_in_at: now + interval }
+    }
+
+    fn take_check_in_interval(&mut self, work: PendingWork) -> Duration {
+        let max_interval = Duration::from_secs(self.options.check_in_interval_s.into());
+        let has_new_lock = !work.lock_hashes.is_subset(&self.lock_hashes);
+        self.lock_hashes = work.lock_hashes;
+        if work.workload == Workload::Idle {
+            (self.busy_interval, self.carrier_deadline) = (FIRST_BUSY_INTERVAL, None);
+            return max_interval;
+        }
+        let interval =
+            max_interval.min(if has_new_lock { FIRST_BUSY_INTERVAL } else { self.busy_interval });
+        self.busy_interval = 2 * interval;
+        interval
     }
 
     /// Whether the user and the battery allow relaying.

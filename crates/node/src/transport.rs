@@ -23,7 +23,7 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant, LinkId, LinkKind, TokenBucket};
 use meshpay_mesh::{Frame, Mesh, PathEstimate};
 pub(crate) use meshpay_mesh::{Locator, Priority};
-use meshpay_protocol::{ChannelPhase, ChannelView, Engine, Identity, NodeKey, Outgoing};
+use meshpay_protocol::{ChannelPhase, ChannelView, Engine, Identity, LockOffer, NodeKey, Outgoing};
 
 use self::control::{ControlKind, OutgoingControlMessage};
 use self::envelope::{Envelopes, Packed, is_channel_message};
@@ -139,6 +139,20 @@ impl Transport {
         !self.links.is_empty()
     }
 
+    /// Whether this is a phone with a route to a kiosk.
+    pub fn has_uplink(&self) -> bool {
+        self.mesh.has_uplink()
+    }
+
+    pub fn has_delayed_ack(&self) -> bool {
+        self.sender.delayed_acks.get_next_deadline().is_some()
+    }
+
+    /// Whether a payment message would be lost if the links ended now.
+    pub fn has_unsent_message(&self) -> bool {
+        self.has_delayed_ack() || self.mesh.has_unacknowledged_payment_traffic()
+    }
+
     pub fn expect_payment(&mut self, now: Instant) {
         self.mesh.expect_payment(now);
     }
@@ -164,12 +178,16 @@ impl Transport {
         self.envelopes.remember_key(key.to_address(), key);
     }
 
-    /// Expedites the exchanges for which the latest lock offers of `engine` wait. With `is_urgent`,
-    /// their locks go before those of remote payments on every hop.
-    pub fn expedite_lock_offers(&mut self, engine: &mut Engine, now: Instant, is_urgent: bool) {
-        for offer in engine.take_lock_offers() {
-            self.sender.expedite_exchange(engine, now, offer, is_urgent);
-        }
+    /// Expedites the exchange for which the lock of `offer` waits. With `is_urgent`, that lock goes
+    /// before those of remote payments on every hop.
+    pub fn expedite_exchange(
+        &mut self,
+        engine: &mut Engine,
+        now: Instant,
+        offer: LockOffer,
+        is_urgent: bool,
+    ) {
+        self.sender.expedite_exchange(engine, now, offer, is_urgent);
     }
 
     /// Starts the resume with `peer` ahead of its turn, and promotes it if `is_urgent`.

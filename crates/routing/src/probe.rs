@@ -36,6 +36,8 @@ pub struct ProbeResult {
     pub request: ProbeRequest,
     /// The index in the route that a lock would not reach, and why.
     pub failed_hop: Option<(usize, ReleaseCause)>,
+    /// Whether the node at that index is a leaf that sleeps.
+    pub is_hop_asleep: bool,
     /// In a survey, those of the relays before the one that refused.
     pub reports: Vec<RelayReport>,
 }

@@ -216,10 +216,13 @@ impl Router {
 
     /// Handles the end of an [`Output::Probe`].
     pub fn handle_probe_result(&mut self, now: Instant, result: &ProbeResult, radio: &dyn Radio) {
-        let ProbeResult { request, failed_hop, reports } = result;
+        let ProbeResult { request, failed_hop, is_hop_asleep, reports } = result;
         let route = Vec::from_iter(request.route.iter().map(|hop| hop.node));
         let reports = request.terms.is_survey.then_some(&reports[..]);
-        let event = Event::ProbeResult { route: &route, failure: *failed_hop, reports };
+        let is_payee_asleep =
+            *is_hop_asleep && failed_hop.is_some_and(|(index, _)| index + 1 == route.len());
+        let event =
+            Event::ProbeResult { route: &route, failure: *failed_hop, reports, is_payee_asleep };
         self.update_search(now, request.search, radio, event);
     }
 

@@ -1,6 +1,6 @@
 // Replaces getaddrinfo. The addresses of a host are the lines of the file with its name in the directory
 // MESHPAY_TEST_HOSTS. A lookup takes 4 s while the file "slow" exists there. While "silent" exists, it
-// creates "blocked-HOST" and does not return.
+// creates "blocked-HOST" and does not return. An answer creates "answered-PID-HOST".
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -32,5 +32,8 @@ int getaddrinfo(const char *host, const char *service, const struct addrinfo *hi
         result = &(*result)->ai_next;
     }
     fclose(file);
+    char prefix[32];
+    snprintf(prefix, sizeof prefix, "answered-%d-", getpid());
+    close(creat(format_path(path, prefix, host), 0600));
     return 0;
 }

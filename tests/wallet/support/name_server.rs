@@ -6,7 +6,7 @@ use std::process::Command;
 
 use tempfile::TempDir;
 
-use super::process::{Exit, wait_until};
+use super::process::{Exit, Process, wait_until};
 
 pub struct NameServer(TempDir);
 
@@ -42,6 +42,12 @@ impl NameServer {
     /// Blocks each further lookup for ever.
     pub fn stop_answering(&self) {
         fs::write(self.0.path().join("silent"), "").unwrap();
+    }
+
+    #[allow(dead_code, reason = "only the replication tests use it")]
+    pub fn wait_for_answer(&self, process: &Process, host: &str) {
+        let path = self.0.path().join(format!("answered-{}-{host}", process.get_pid()));
+        wait_until(&format!("the process has looked {host} up"), || path.exists());
     }
 
     pub fn wait_for_blocked_lookup(&self, host: &str) {

@@ -198,6 +198,13 @@ impl Scheduler {
         self.backlog_bits == 0
     }
 
+    /// Whether a lock or a resolution waits.
+    pub fn has_payment_backlog(&self) -> bool {
+        [Priority::Resolve, Priority::Lock, Priority::RemoteLock]
+            .into_iter()
+            .any(|priority| self.has_backlog(priority))
+    }
+
     /// Whether a payment message of this node for the neighbor waits.
     pub fn has_direct_backlog(&self) -> bool {
         let index = Priority::Resolve as usize;

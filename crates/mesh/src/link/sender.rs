@@ -108,6 +108,10 @@ impl Sender {
         self.window.iter().all(|frame| frame.state == State::Suspended)
     }
 
+    pub fn has_payment_frame(&self) -> bool {
+        self.window.iter().any(|frame| frame.body.payment_byte_count > 0)
+    }
+
     /// Whether a frame with a direct message is due, or in the driver's queue.
     pub fn has_unsent_direct_frame(&self) -> bool {
         let is_unsent = |frame: &&SentFrame| matches!(frame.state, State::Due | State::Queued);

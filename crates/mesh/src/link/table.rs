@@ -321,6 +321,13 @@ impl LinkTable {
         link.is_some_and(|link| link.has_direct_frame() || link.is_overloaded(now))
     }
 
+    /// Whether any link has a lock or a resolution in its queues or in its window.
+    pub fn has_unacknowledged_payment_traffic(&self) -> bool {
+        self.slots.iter().any(|slot| {
+            slot.link.scheduler.has_payment_backlog() || slot.link.sender.has_payment_frame()
+        })
+    }
+
     pub fn handle_timeout(&mut self, now: Instant) {
         while let Some(position) = self.deadlines.iter().position(|entry| entry.1 <= now) {
             let (id, _) = self.deadlines.swap_remove(position);

@@ -24,8 +24,10 @@ impl Mesh {
             Role::Kiosk(_) => false,
         };
         for peer in self.peers.take_uninformed(self.get_endpoint().kiosk, is_wake) {
-            if !self.is_asleep(now, peer) {
-                self.send_announcement(now, peer, false);
+            // A peer that woke while this phone slept still counts as asleep, so a wake asks it.
+            let is_asleep = self.is_asleep(now, peer);
+            if is_wake || !is_asleep {
+                self.send_announcement(now, peer, is_asleep);
             }
         }
     }

@@ -46,6 +46,21 @@ impl Mesh {
             && self.links.iter_neighbors().all(|neighbor| neighbor.address != address)
     }
 
+    /// Iterates over the channel peers for which [`Self::is_asleep`] holds.
+    pub fn iter_sleeping_peers(&self, now: Instant) -> impl Iterator<Item = Address> {
+        self.peers.iter_leaves().filter(move |&peer| self.is_asleep(now, peer))
+    }
+
+    /// Whether this is a phone to which a neighbor offers a route to a kiosk.
+    pub fn has_uplink(&self) -> bool {
+        self.role.get_uplink().is_some()
+    }
+
+    /// Whether a link has a payment packet that its other end has not acknowledged.
+    pub fn has_unacknowledged_payment_traffic(&self) -> bool {
+        self.links.has_unacknowledged_payment_traffic()
+    }
+
     /// The binding of the destination of `packet`, if that is a leaf whose last home is this kiosk,
     /// and no path leads to it.
     pub(super) fn find_sleeping_leaf(&self, now: Instant, packet: &Packet) -> Option<Binding> {

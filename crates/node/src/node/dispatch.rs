@@ -4,17 +4,19 @@ use std::collections::BTreeSet;
 
 use meshpay_base::{Instant, Now};
 use meshpay_protocol::{ChannelView, Store};
+use meshpay_routing::QuoteOptions;
 
 use super::Node;
 use crate::api::Response;
 use crate::api::io::{Output, RequestId};
 use crate::context::NodeContext;
-use crate::pathfinding::SearchSubject;
+use crate::pathfinding::{RouteRequest, SearchSubject};
 use crate::payments::Payments;
 use crate::payments::dispatcher::DispatchAction;
 use crate::payments::quotes::QuoteAction;
 use crate::payments::wallet_view::WalletView;
 use crate::peers::{PeerAction, PeerView};
+use crate::power::wake::DeferredWork;
 
 impl Node {
     /// Runs `call`, and then the actions that it has queued in the dispatcher.
@@ -125,6 +127,24 @@ impl Node {
         }
     }
 
+    /// Starts the search of a payment or a quote.
+    pub(super) fn start_wallet_search(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        subject: SearchSubject,
+        request: &RouteRequest,
+        options: QuoteOptions,
+    ) {
+        let first_hops = self.get_peer_view(now.monotonic).list_sleeping_first_hops();
+        for peer in first_hops.into_iter().chain([request.payee.to_address()]) {
+            self.test_sleeping_peer(now.monotonic, peer);
+        }
+        self.refresh_reserved_funds(now, store);
+        let peers = PeerView::new(now.monotonic, &self.transport, &self.peers.reachability);
+        self.pathfinder.start_search(&peers, subject, request, options)
+    }
+
     fn execute_dispatch_action(&mut self, now: Now, store: &dyn Store, action: DispatchAction) {
         match action {
             DispatchAction::RequestVoucher { id, max_fee } => {
@@ -134,10 +154,15 @@ impl Node {
                     self.payments.dispatcher.handle_failed_voucher(id, None);
                 }
             }
+            DispatchAction::StartSearch {
+                subject: SearchSubject::Payment(id), request, ..
+            } if self.wake_queue.is_waiting() => {
+                let timeout = request.deadline - now.monotonic;
+                let work = DeferredWork::PaymentSearch { id, request };
+                self.wake_queue.defer_work(now.monotonic, work, Some(timeout));
+            }
             DispatchAction::StartSearch { subject, request, options } => {
-                self.refresh_reserved_funds(now, store);
-                let peers = PeerView::new(now.monotonic, &self.transport, &self.peers.reachability);
-                self.pathfinder.start_search(&peers, subject, &request, options)
+                self.start_wallet_search(now, store, subject, &request, options)
             }
             DispatchAction::FailPayment(id, reason) => {
                 self.call_engine(now, store, |engine, context| {

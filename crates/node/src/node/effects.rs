@@ -22,6 +22,7 @@ impl Node {
             self.call_engine(now, store, |engine, context| engine.begin_commit(context))
         {
             self.commit_count += 1;
+            self.is_committing = true;
             self.outputs.push(Output::Commit(batch));
         }
         self.needs_exchange = self.handle_effects(now, store);

@@ -134,7 +134,7 @@ impl Node {
     }
 
     fn follow_sync(&mut self, now: Instant, result: SyncResult) {
-        self.transport.expedite_lock_offers(&mut self.engine, now, false);
+        self.follow_lock_offers(now, false);
         self.transport.update_certification(&self.engine, now);
         if result == SyncResult::Applied {
             let peers = PeerView::new(now, &self.transport, &self.peers.reachability);

@@ -309,9 +309,14 @@ impl Node {
             return Err(Rejection::RequestRateLimit);
         }
         let peers = PeerView::new(now, &self.transport, &self.peers.reachability);
-        let check_hop = |next, terms| router.check_probe(next, terms, &peers);
-        if let Some(step) = self.probes.handle_message(now, source, message, check_hop) {
+        let mut next_hop = None;
+        let check_hop = |next, terms| router.check_probe(*next_hop.insert(next), terms, &peers);
+        let is_asleep = |next| peers.is_asleep(next);
+        if let Some(step) = self.probes.handle_message(now, source, message, check_hop, is_asleep) {
             self.execute_probe_step(now, step);
+        }
+        if let Some(peer) = next_hop {
+            self.test_sleeping_peer(now, peer);
         }
         Ok(())
     }

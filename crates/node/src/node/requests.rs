@@ -78,6 +78,7 @@ impl Node {
             Err(Failure::Api(error)) => Err(error),
             Err(Failure::Store(error)) => return Err(error),
         };
+        self.wake_for_result(now.monotonic, &result);
         self.emit_when_durable(Output::Reply { id, result });
         Ok(())
     }

@@ -265,6 +265,6 @@ impl Node {
             (None, Some(amount)) => self.engine.start_part(context, id, &route, amount),
             (None, None) => self.engine.start_attempt(context, id, &route),
         }
-        self.transport.expedite_lock_offers(&mut self.engine, now.monotonic, is_urgent);
+        self.follow_lock_offers(now.monotonic, is_urgent);
     }
 }

@@ -17,6 +17,8 @@ use crate::peers::reachability::EchoTarget;
 enum NodeTimer {
     /// A leaf's next check-in, or the end of its time awake.
     Power,
+    /// The end of a leaf's wait for its first route.
+    WakeQueue,
     /// Route searches and gossip.
     Router,
     /// The searches of reservations over the internet.
@@ -45,8 +47,9 @@ enum NodeTimer {
 impl NodeTimer {
     /// In the order in which they run. A payment's last attempt precedes its expiry, and that precedes
     /// the reply to a client whose wait ends at the same instant.
-    const ALL: [Self; 13] = [
+    const ALL: [Self; 14] = [
         Self::Power,
+        Self::WakeQueue,
         Self::Router,
         Self::ReservationSearches,
         Self::ReservationPolicy,
@@ -93,6 +96,7 @@ impl Node {
     fn is_deferrable(&self, timer: NodeTimer) -> bool {
         match timer {
             NodeTimer::Power
+            | NodeTimer::WakeQueue
             | NodeTimer::PaymentWaiters
             | NodeTimer::PaymentStages
             | NodeTimer::PeerRequests => false,
@@ -103,6 +107,8 @@ impl Node {
             NodeTimer::Router | NodeTimer::ReservationSearches => {
                 self.payments.quotes.is_empty() && !self.reservations.has_requested_search()
             }
+            // A lock can still arrive at a driver that keeps its links.
+            NodeTimer::Retransmit => !self.transport.has_delayed_ack(),
             NodeTimer::LedgerSync | NodeTimer::Uplink => !self.ledger_sync.has_client(),
             _ => true,
         }
@@ -112,6 +118,7 @@ impl Node {
         match timer {
             _ if self.power.is_asleep() && self.is_deferrable(timer) => None,
             NodeTimer::Power => self.power.get_next_deadline(),
+            NodeTimer::WakeQueue => self.wake_queue.get_next_deadline(),
             NodeTimer::Router => self.pathfinder.router.get_next_deadline(),
             NodeTimer::ReservationSearches => self.reservations.get_next_deadline(),
             NodeTimer::ReservationPolicy => self.policy_driver.get_next_deadline(),
@@ -187,7 +194,8 @@ impl Node {
             NodeTimer::TownSurvey => self.send_status_queries(instant),
             NodeTimer::FundPooling => self.request_pooling_view(instant),
             // Any input may advance these, so they run in the exchange of outputs that follows.
-            NodeTimer::PaymentStages
+            NodeTimer::WakeQueue
+            | NodeTimer::PaymentStages
             | NodeTimer::PeerRequests
             | NodeTimer::LedgerSync
             | NodeTimer::Uplink => {}

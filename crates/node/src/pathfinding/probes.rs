@@ -23,11 +23,20 @@ use crate::transport::control::{ControlBody, ControlKind};
 const OPEN_PROBE_COUNT: usize = 1024;
 /// How long a relay awaits the reports of a probe. One that arrives at its payee returns none.
 const FORWARDED_PROBE_LIFETIME: Duration = Duration::from_secs(120);
-/// A MAC and the longest [`HopReport`], whose [`RelayReport`] has three integers.
+/// A MAC and the longest [`Slot`], whose [`RelayReport`] has three integers.
 const SLOT_BYTES: usize = MAC_BYTES + 1 + 3 * 10;
 
 /// What a relay finds on its channel to the next node.
 pub(crate) type HopReport = Result<RelayReport, ReleaseCause>;
+
+/// A relay's [`HopReport`] as the payer reads it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+enum Slot {
+    Open(RelayReport),
+    Refused(ReleaseCause),
+    /// The next node is unreachable, but the relay would keep a long lock until it wakes.
+    Asleep,
+}
 
 /// Names a probe on every hop: the address of its onion's one-time key.
 type ProbeId = Address;
@@ -104,18 +113,20 @@ impl Probes {
         Some(ProbeStep::SendToPeer(first_hop, ProbeMessage::Probe((key, onion), terms)))
     }
 
-    /// Handles an authenticated `message` of `sender`. `check_hop` tests the channel to a next node.
+    /// Handles an authenticated `message` of `sender`. `check_hop` tests the channel to a next node,
+    /// and `is_asleep` tells whether that node sleeps.
     pub fn handle_message(
         &mut self,
         now: Instant,
         sender: Address,
         message: ProbeMessage,
         check_hop: impl FnOnce(Address, ProbeTerms) -> HopReport,
+        is_asleep: impl FnOnce(Address) -> bool,
     ) -> Option<ProbeStep> {
         self.forwarded.remove_expired(|probe| now - probe.forwarded_at > FORWARDED_PROBE_LIFETIME);
         match message {
             ProbeMessage::Probe(onion, terms) => {
-                self.forward_probe(now, sender, &onion, terms, check_hop)
+                self.forward_probe(now, sender, &onion, terms, check_hop, is_asleep)
             }
             ProbeMessage::Reports(_, bytes) if bytes.len() < SLOT_BYTES => None,
             ProbeMessage::Reports(_, bytes) if bytes.len() > MAX_HOP_COUNT * SLOT_BYTES => None,
@@ -128,7 +139,8 @@ impl Probes {
                 self.forwarded.get(&id).filter(|probe| probe.peers[1] == sender)?;
                 let ForwardedProbe { peers, secret, terms, report, .. } =
                     self.forwarded.remove(&id)?;
-                let bytes = add_layer(&secret, terms.is_survey.then_some(Ok(report)), bytes);
+                let bytes =
+                    add_layer(&secret, terms.is_survey.then_some(Slot::Open(report)), bytes);
                 Some(ProbeStep::SendToPeer(peers[0], ProbeMessage::Reports(id, bytes)))
             }
             ProbeMessage::Arrival(id) => {
@@ -138,6 +150,7 @@ impl Probes {
                 Some(ProbeStep::Finish(ProbeResult {
                     request,
                     failed_hop: None,
+                    is_hop_asleep: false,
                     reports: Vec::new(),
                 }))
             }
@@ -151,6 +164,7 @@ impl Probes {
         (key, onion): &(NodeKey, Onion),
         terms: ProbeTerms,
         check_hop: impl FnOnce(Address, ProbeTerms) -> HopReport,
+        is_asleep: impl FnOnce(Address) -> bool,
     ) -> Option<ProbeStep> {
         let (id, secret) = (key.to_address(), derive_hop_secret(&self.identity, key, b"probe")?);
         let own_report = match onion.open_layer(&secret)? {
@@ -178,7 +192,12 @@ impl Probes {
                         let message = ProbeMessage::Probe((*key, next_onion), terms);
                         return Some(ProbeStep::SendToPeer(hop.node, message));
                     }
-                    refusal => Some(refusal),
+                    Err(ReleaseCause::Unreachable)
+                        if !terms.is_interactive && !terms.is_survey && is_asleep(hop.node) =>
+                    {
+                        Some(Slot::Asleep)
+                    }
+                    Err(cause) => Some(Slot::Refused(cause)),
                 }
             }
         };
@@ -190,7 +209,7 @@ impl Probes {
 }
 
 /// Puts `report`, if any, in front of the slots in `bytes`, drops the last one, and encrypts them.
-fn add_layer(secret: &SharedSecret, report: Option<HopReport>, mut bytes: Vec<u8>) -> Vec<u8> {
+fn add_layer(secret: &SharedSecret, report: Option<Slot>, mut bytes: Vec<u8>) -> Vec<u8> {
     if let Some(report) = report {
         bytes.rotate_right(SLOT_BYTES);
         write_report(secret, &report, &mut bytes[..SLOT_BYTES]);
@@ -205,15 +224,20 @@ fn read_reports(
     secrets: &[SharedSecret],
     mut bytes: Vec<u8>,
 ) -> Option<ProbeResult> {
-    let mut result = ProbeResult { request, failed_hop: None, reports: Vec::new() };
+    let mut result =
+        ProbeResult { request, failed_hop: None, is_hop_asleep: false, reports: Vec::new() };
     let is_survey = result.request.terms.is_survey;
     for (index, secret) in secrets.split_last()?.1.iter().enumerate() {
         wrap_report(secret, &mut bytes);
-        match read_report::<HopReport>(secret, bytes.get(..SLOT_BYTES)?) {
-            Some(Err(cause)) => {
+        match read_report::<Slot>(secret, bytes.get(..SLOT_BYTES)?) {
+            Some(Slot::Asleep) => {
+                let failed_hop = Some((index + 1, ReleaseCause::Unreachable));
+                return Some(ProbeResult { failed_hop, is_hop_asleep: true, ..result });
+            }
+            Some(Slot::Refused(cause)) => {
                 return Some(ProbeResult { failed_hop: Some((index + 1, cause)), ..result });
             }
-            Some(Ok(report)) if is_survey => {
+            Some(Slot::Open(report)) if is_survey => {
                 result.reports.push(report);
                 bytes.drain(..SLOT_BYTES);
             }
@@ -255,9 +279,13 @@ mod tests {
             let sender = keys[index].to_address();
             index = keys.iter().position(|key| key.to_address() == receiver).unwrap();
             let report = (index != refusing_index).then(|| create_report(index));
-            step = nodes[index].handle_message(Instant(0), sender, message, |_, _| {
-                report.ok_or(ReleaseCause::NoLiquidity)
-            });
+            step = nodes[index].handle_message(
+                Instant(0),
+                sender,
+                message,
+                |_, _| report.ok_or(ReleaseCause::NoLiquidity),
+                |_| false,
+            );
         }
     }
 
@@ -277,7 +305,7 @@ mod tests {
                 panic!("the payer sent no probe");
             };
             let (now, sender) = (Instant(time_s * 1_000_000), payer.identity.address());
-            relay.handle_message(now, sender, message, |_, _| Ok(create_report(1)));
+            relay.handle_message(now, sender, message, |_, _| Ok(create_report(1)), |_| false);
             ids.push(key.to_address());
         }
         let is_known = ids.iter().map(|id| relay.forwarded.get(id).is_some());

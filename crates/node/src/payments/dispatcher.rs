@@ -39,6 +39,8 @@ pub(crate) struct Dispatcher {
     vouchers: BTreeMap<PaymentId, VoucherPayment>,
     /// When a search may start beside a voucher.
     race_timers: Deadlines<PaymentId>,
+    /// Of all pending payments.
+    payment_deadlines: Deadlines<PaymentId>,
     batches: QuoteBatches,
     actions: VecDeque<DispatchAction>,
 }
@@ -48,6 +50,10 @@ impl Dispatcher {
         self.race_timers.get_next()
     }
 
+    pub fn get_first_payment_deadline(&self) -> Option<Instant> {
+        self.payment_deadlines.get_next()
+    }
+
     pub fn poll_action(&mut self) -> Option<DispatchAction> {
         self.actions.pop_front()
     }
@@ -55,6 +61,7 @@ impl Dispatcher {
     /// Starts to fund the new payment `id`.
     pub fn start_payment(&mut self, wallet: &WalletView, id: PaymentId, request: RouteRequest) {
         let RouteRequest { payee, amount, max_fee, .. } = request;
+        self.payment_deadlines.set(id, Some(request.deadline));
         // The payee itself tells a voucher which last hops it takes now.
         if !request.uses_reservations
             || wallet.engine.quote_voucher(payee, amount, max_fee, &[]).is_none()
@@ -116,6 +123,7 @@ impl Dispatcher {
 
     /// Forgets the payment `id`, which is decided.
     pub fn remove_payment(&mut self, id: PaymentId) {
+        self.payment_deadlines.set(id, None);
         self.take_voucher_payment(id);
     }
 

@@ -95,7 +95,7 @@ impl PaidIdQueries {
         }
     }
 
-    pub(super) fn get_next_deadline(&self) -> Option<Instant> {
+    pub fn get_next_deadline(&self) -> Option<Instant> {
         self.requests.get_next_deadline()
     }
 

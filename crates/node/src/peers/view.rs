@@ -12,6 +12,9 @@ use super::reachability::{EchoState, EchoTarget, Reachability};
 use crate::transport::envelope::encode_locator;
 use crate::transport::{Transport, has_direct_link, has_internet_link};
 
+/// The sleeping peers that one search tests, beside its payee.
+const MAX_TESTED_FIRST_HOP_COUNT: usize = 8;
+
 /// What the mesh and the latest echo requests show of other nodes, at the instant `now`.
 #[derive(Clone, Copy)]
 pub(crate) struct PeerView<'a> {
@@ -56,6 +59,18 @@ impl<'a> PeerView<'a> {
     pub fn is_on_backbone(&self, kiosk: NodeKey) -> bool {
         let address = kiosk.to_address();
         self.mesh.has_backbone_path(address) || has_direct_link(self.mesh, self.now, address)
+    }
+
+    /// Whether the channel peer `peer` is a leaf that has no link with this node, and has not been heard lately.
+    pub fn is_asleep(&self, peer: Address) -> bool {
+        self.mesh.is_asleep(self.now, peer)
+    }
+
+    /// Lists some channel peers of a phone that count as asleep. A kiosk has too many to test them for a payment.
+    pub fn list_sleeping_first_hops(&self) -> Vec<Address> {
+        let is_kiosk = self.mesh.get_kiosk_hop_count() == Some(0);
+        let max_count = if is_kiosk { 0 } else { MAX_TESTED_FIRST_HOP_COUNT };
+        self.mesh.iter_sleeping_peers(self.now).take(max_count).collect()
     }
 
     fn has_mesh_path(&self, peer: Address) -> bool {

@@ -63,6 +63,8 @@ pub enum Event<'a> {
         route: &'a [Address],
         failure: Option<(usize, ReleaseCause)>,
         reports: Option<&'a [RelayReport]>,
+        /// Whether the last relay has refused because the payee sleeps.
+        is_payee_asleep: bool,
     },
     /// The release of an attempt, or of the part with `amount`.
     Release {
@@ -181,7 +183,10 @@ impl Search {
     ) -> Result<(), FailureReason> {
         let Self { order, timers, queued_at, strategy } = self;
         let (schedule, give_up_at) = (order.get_schedule(now), order.get_give_up_time());
-        let schedule = if radio.is_sleep_common() { schedule.adapt_to_sleep() } else { schedule };
+        strategy.is_payee_asleep |=
+            matches!(event, Event::ProbeResult { is_payee_asleep: true, .. });
+        let is_sleep_likely = strategy.is_payee_asleep || radio.is_sleep_common();
+        let schedule = if is_sleep_likely { schedule.adapt_to_sleep() } else { schedule };
         let may_send = budget.may_send || schedule.is_interactive || now < timers.in_flight_until;
         (timers.wake_at, timers.replan_from) = (give_up_at, None);
         let step = &mut SearchContext {
@@ -228,6 +233,8 @@ struct Strategy {
     has_split_chosen_whole: bool,
     /// Whether the payee has answered a query, and so has confirmed the balances in its hints.
     has_payee_answered: bool,
+    /// Whether a last relay has said that the payee sleeps.
+    is_payee_asleep: bool,
 }
 
 impl Strategy {
@@ -245,7 +252,13 @@ impl Strategy {
                 }
                 self.knowledge.handle_answer(step, graph);
             }
-            Event::ProbeResult { route, failure, reports } => {
+            // That relay keeps a deferred lock for the payee's next check-in, so the hop stays usable.
+            Event::ProbeResult { route, is_payee_asleep: true, .. }
+                if step.schedule.is_deferred =>
+            {
+                self.knowledge.probes.handle_result(step.now, route, false);
+            }
+            Event::ProbeResult { route, failure, reports, .. } => {
                 self.handle_probe_result(step, route, failure, reports);
             }
             Event::Release { route, amount, failure } => {

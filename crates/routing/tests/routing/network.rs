@@ -450,7 +450,12 @@ impl Network {
                 }
                 Output::Probe(request) => {
                     let target = get_node(request.route[0].node);
-                    let result = ProbeResult { request, failed_hop: None, reports: Vec::new() };
+                    let result = ProbeResult {
+                        request,
+                        failed_hop: None,
+                        is_hop_asleep: false,
+                        reports: Vec::new(),
+                    };
                     self.send_event([node, target], false, Event::Probe(node, 0, result));
                 }
                 Output::Attempt { search, route } if search == self.search => {

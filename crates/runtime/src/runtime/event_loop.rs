@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Instant;
 
-use meshpay_node::api::{Request, WalletEvent};
+use meshpay_node::api::{Request, Response, WalletEvent};
 use meshpay_node::{
     DeviceStatus, ForwardError, ForwardId, Input, Node, Output, RadioState, RequestId, SyncError,
 };
@@ -200,16 +200,6 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         let mut next = Some(first);
         while let Some(Call { mut request, sent_at, reply }) = next {
             self.update_device_status()?;
-            if matches!(request, Request::GetInfo | Request::ProbeFunds { .. }) {
-                let (links, details) = (self.links.list_links(), self.links.list_warnings());
-                let mut warnings = Vec::from_iter(
-                    details.into_iter().map(|detail| Text::LinkProblem { detail }.into()),
-                );
-                if self.runtime.config.ledger.is_none() {
-                    warnings.push(Text::NoLedgerAddress.into());
-                }
-                self.runtime.handle.set_link_status((links, warnings));
-            }
             if self.replies.len() >= MAX_OPEN_REQUEST_COUNT {
                 self.drop_abandoned_requests()?;
             }
@@ -256,6 +246,10 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
             Output::Ledger(sync_request) => self.start_ledger_sync(sync_request),
             Output::LedgerForward { id, request } => self.start_forward(id, request),
             Output::Reply { id, result } => {
+                // A leaf that the request has woken had no links when it arrived.
+                if matches!(result, Ok(Response::Info(_))) {
+                    self.update_link_status();
+                }
                 if let Some(reply) = self.replies.remove(&id) {
                     // The client may have disconnected.
                     reply.send(result.map_err(ErrorBody::from)).ok();
@@ -272,6 +266,16 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
                 }
             }
         }
+    }
+
+    fn update_link_status(&self) {
+        let (links, details) = (self.links.list_links(), self.links.list_warnings());
+        let mut warnings =
+            Vec::from_iter(details.into_iter().map(|detail| Text::LinkProblem { detail }.into()));
+        if self.runtime.config.ledger.is_none() {
+            warnings.push(Text::NoLedgerAddress.into());
+        }
+        self.runtime.handle.set_link_status((links, warnings));
     }
 
     fn start_commit(&mut self, batch: WriteBatch) {

@@ -135,7 +135,7 @@ impl NodeHandle {
         receiver
     }
 
-    /// Returns what the link driver reported at the last request for the info or the funds.
+    /// Returns what the link driver reported at the last reply with the info or the funds.
     pub fn get_link_status(&self) -> LinkStatus {
         self.link_status.borrow().clone()
     }

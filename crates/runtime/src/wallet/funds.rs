@@ -15,7 +15,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Wallet {
     /// Returns what the wallet owns, what it can pay now and to whom, and what the rest waits for.
-    /// It takes up to 2 s if a peer without a direct link has just stopped answering.
+    /// It takes up to 2 s if a peer without a direct link has just stopped answering. A phone that the
+    /// call wakes first waits up to 3 s for its links.
     pub async fn get_funds(&self) -> Answer<Funds> {
         let request =
             Request::ProbeFunds { peer: None, max_age: PROBE_INTERVAL, timeout: PROBE_TIMEOUT };

@@ -18,6 +18,7 @@ mod reachability;
 mod refill_policy;
 mod refills;
 mod retransmission;
+mod sleep;
 mod split_retries;
 mod town;
 mod uplink;
