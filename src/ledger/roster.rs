@@ -8,6 +8,7 @@ mod register;
 pub mod table;
 mod wallets;
 
+use std::collections::HashSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -97,7 +98,9 @@ pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
     };
     (wallets.par_iter().try_for_each(|wallet| wallet.check_ledger(operator.key())))
         .context("nothing was changed")?;
-    let (wallet_count, omitted_wallet_count) = grants.count_wallet_changes(&wallets);
+    let interrupted_pairs = grants.find_interrupted_pairs(&roster, &wallets);
+    let (wallet_count, omitted_wallet_count) =
+        grants.count_wallet_changes(&wallets, &interrupted_pairs);
     ensure!(
         wallet_count == 0 || omitted_wallet_count == 0 || args.additional,
         "nothing was changed: earlier rosters gave money to {omitted_wallet_count} wallets that this run \
@@ -106,7 +109,8 @@ pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
         register.path.display()
     );
     let new_money = grants.sum_new_money(&roster, &wallets).context("nothing was changed")?;
-    let (channel_count, omitted_channel_count) = grants.count_channel_changes(&roster, &wallets);
+    let (channel_count, omitted_channel_count) =
+        grants.count_channel_changes(&roster, &wallets, &interrupted_pairs);
     ensure!(
         channel_count == 0 || omitted_channel_count == 0 || args.additional,
         "nothing was changed: this roster omits {omitted_channel_count} channels of earlier rosters, which \
@@ -152,9 +156,16 @@ pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
         let town = build_town(&select_plans(Custody::Operator), &wallets);
         let plans = select_plans(Custody::Members);
         let planned = Vec::from_iter(plans.iter().map(|plan| build_opening(plan, &wallets)));
+        // After an interruption, a later run recognizes a credit only if the ledger knows the channel's other end.
+        let ends: HashSet<_> = planned.iter().flat_map(|it| it.parties).map(|it| it.key).collect();
+        let mut new_members = list_changed_members(&roster, &wallets, &[], &grants.members);
+        new_members.retain(|it| ends.contains(&it.key) && !grants.is_known_wallet(&it.key));
+        let mut stored_members = grants.members.clone();
+        stored_members.extend(new_members.iter().map(|it| (it.key, it.clone())));
+        store_members(new_members, &client, &operator).await?;
         // The money precedes the plan, so that no wallet accepts a channel from its other funds.
         fund_accounts(&roster, &wallets, &planned, &client, &operator).await?;
-        let members = list_changed_members(&roster, &wallets, &planned, &grants.members);
+        let members = list_changed_members(&roster, &wallets, &planned, &stored_members);
         store_members(members, &client, &operator).await?;
         for plans in town.channels.chunks(MAX_AGREEMENT_COUNT) {
             let batch = town.sign_agreements(plans);

@@ -14,6 +14,7 @@ use meshpay_protocol::ledger::LedgerStatus;
 use meshpay_protocol::limits::MAX_CHANNEL_COUNT;
 use meshpay_protocol::state::{Opening, Party};
 use meshpay_protocol::{Amount, ChannelId, Identity, NodeKey};
+use rayon::prelude::*;
 
 use super::REQUEST_CONCURRENCY;
 use super::table::{Member, Roster};
@@ -37,6 +38,14 @@ pub fn iter_channel_credits(opening: &Opening) -> impl Iterator<Item = Deposit> 
         account: own.key,
         amount: own.deposit,
     })
+}
+
+/// The keys of a channel's ends, in ascending order.
+pub type Pair = [NodeKey; 2];
+
+fn create_pair(mut keys: [NodeKey; 2]) -> Pair {
+    keys.sort_unstable();
+    keys
 }
 
 /// How the channel of a roster's row opens.
@@ -164,32 +173,67 @@ impl Grants {
             .any(|(opening, status)| *status != LedgerStatus::Open || !self.is_from_roster(opening))
     }
 
-    /// Counts those of `wallets` that the ledger does not know, and the accounts that got funds or a
+    /// Returns the ends of the channels whose deposits an interrupted run has credited without storing their plan,
+    /// except those of `roster`. A credit's id is a hash of the two ends, so this tries each wallet as the peer of
+    /// each credit that no plan explains.
+    pub fn find_interrupted_pairs(&self, roster: &Roster, wallets: &[Wallet]) -> HashSet<Pair> {
+        let listed =
+            Vec::from_iter(roster.channels.iter().map(|plan| build_opening(plan, wallets)));
+        let openings = self.members.values().flat_map(|member| &member.openings).chain(&listed);
+        let explained_ids: HashSet<_> = (openings.flat_map(iter_channel_credits).map(|it| it.id))
+            .chain(self.accounts.keys().copied().map(derive_deposit_id))
+            .collect();
+        let peers: HashSet<_> = self.accounts.keys().chain(self.members.keys()).collect();
+        let unexplained = (self.accounts.par_iter())
+            .filter(|(_, grant)| grant.deposits.keys().any(|id| !explained_ids.contains(id)));
+        let pairs = unexplained.flat_map_iter(|(account, grant)| {
+            let has_credit = |peer: &&&NodeKey| {
+                let id = derive_channel_deposit_id(*account, ***peer);
+                grant.deposits.contains_key(&id) && !explained_ids.contains(&id)
+            };
+            peers.iter().filter(has_credit).map(|peer| create_pair([*account, **peer]))
+        });
+        pairs.collect()
+    }
+
+    /// Counts those of `wallets` that the ledger does not know, and the wallets that got funds or a
     /// channel from a roster and are none of `wallets`.
-    pub fn count_wallet_changes(&self, wallets: &[Wallet]) -> (usize, usize) {
+    pub fn count_wallet_changes(
+        &self,
+        wallets: &[Wallet],
+        interrupted_pairs: &HashSet<Pair>,
+    ) -> (usize, usize) {
         let keys: HashSet<NodeKey> = wallets.iter().map(|wallet| wallet.contact.key).collect();
         let granted = self.accounts.iter().filter(|(key, grant)| {
             grant.deposits.contains_key(&derive_deposit_id(**key))
                 || grant.channels.iter().any(|(it, _)| self.is_from_roster(it))
                 || self.members.get(key).is_some_and(|member| !member.openings.is_empty())
         });
+        let granted: HashSet<_> =
+            granted.map(|(key, _)| key).chain(interrupted_pairs.iter().flatten()).collect();
         let new_count = keys.iter().filter(|key| !self.is_known_wallet(key)).count();
-        (new_count, granted.filter(|(key, _)| !keys.contains(key)).count())
+        (new_count, granted.into_iter().filter(|key| !keys.contains(key)).count())
     }
 
     /// Counts the pairs of `roster` that no earlier roster has given a channel, and those that it omits.
-    pub fn count_channel_changes(&self, roster: &Roster, wallets: &[Wallet]) -> (usize, usize) {
-        let get_pair = |opening: &Opening| opening.parties.map(|party| party.key);
+    pub fn count_channel_changes(
+        &self,
+        roster: &Roster,
+        wallets: &[Wallet],
+        interrupted_pairs: &HashSet<Pair>,
+    ) -> (usize, usize) {
+        let get_pair = |opening: &Opening| create_pair(opening.parties.map(|party| party.key));
         let channels = self.accounts.values().flat_map(|grant| &grant.channels);
         let opened = channels.map(|(opening, _)| opening).filter(|it| self.is_from_roster(it));
         let planned = self.members.values().flat_map(|member| &member.openings);
-        let earlier: HashSet<_> = opened.chain(planned).map(get_pair).collect();
+        let earlier: HashSet<_> =
+            opened.chain(planned).map(get_pair).chain(interrupted_pairs.iter().copied()).collect();
         let listed: HashSet<_> =
             roster.channels.iter().map(|plan| get_pair(&build_opening(plan, wallets))).collect();
         (listed.difference(&earlier).count(), earlier.difference(&listed).count())
     }
 
-    fn is_known_wallet(&self, key: &NodeKey) -> bool {
+    pub fn is_known_wallet(&self, key: &NodeKey) -> bool {
         self.accounts.contains_key(key) || self.members.contains_key(key)
     }
 
