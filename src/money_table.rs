@@ -4,7 +4,9 @@
 mod currencies;
 mod survey;
 mod units;
+mod unread;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::ensure;
@@ -13,6 +15,7 @@ use meshpay_table::{Row, Table, quote_text, read_text};
 
 use self::currencies::Currencies;
 use self::survey::{ColumnKind, Survey};
+pub use self::unread::UnreadTexts;
 use crate::amount::{is_split_number, parse_spreadsheet_amount};
 
 /// The columns of one kind of table.
@@ -28,23 +31,24 @@ pub struct Columns<const N: usize> {
 }
 
 /// Calls `handle_row` with each row of `path` and its amounts. An error may follow some calls, so
-/// the caller acts only on success.
+/// the caller acts only on success. It warns of the text that it has not read.
 pub fn read_money_table<const N: usize>(
     path: &Path,
     columns: &Columns<N>,
     handle_row: impl FnMut(&Row, [Amount; N]) -> Result<(), String>,
 ) -> anyhow::Result<()> {
-    parse_money_table(path, &read_text(path)?, columns, handle_row).map(drop)
+    let unread_texts = parse_money_table(path, &read_text(path)?, columns, handle_row)?;
+    unread_texts.print_warning(path);
+    Ok(())
 }
 
-/// Like [`read_money_table`], for the `text` that was read from `path`. Returns the titles and the names of the
-/// unknown columns, which may state a unit in a word that [`units`] lacks.
+/// Like [`read_money_table`], for the `text` that was read from `path`. Returns the text that it has not read.
 pub fn parse_money_table<const N: usize>(
     path: &Path,
     text: &str,
     columns: &Columns<N>,
     mut handle_row: impl FnMut(&Row, [Amount; N]) -> Result<(), String>,
-) -> anyhow::Result<Vec<String>> {
+) -> anyhow::Result<UnreadTexts> {
     let optional = [columns.optional, columns.labels].concat();
     let known = [columns.required, &optional].concat();
     let table = Table::from_columns(path, text, &known)?;
@@ -65,11 +69,12 @@ pub fn parse_money_table<const N: usize>(
         layout.check_title(title.iter())?;
         title.iter().try_for_each(units::check_title)
     })?;
-    let mut currencies = Currencies::default();
+    let (mut currencies, mut filled_indices) = (Currencies::default(), BTreeSet::new());
     table.read_rows(columns.required, &optional, |row| {
         let (row, mut amounts) = (row?, [Amount::ZERO; N]);
         let cells = row.list_raw_cells()?;
         layout.check_row(&cells)?;
+        filled_indices.extend((0..cells.len()).filter(|index| !is_empty_cell(cells[*index])));
         for (column, amount) in columns.amounts.into_iter().zip(&mut amounts) {
             let text = row.get_text(column);
             let cents = match text {
@@ -83,10 +88,33 @@ pub fn parse_money_table<const N: usize>(
         }
         handle_row(row, amounts)
     })?;
-    unread_texts
-        .extend(layout.names.iter().filter(|name| !known.contains(&name.as_str())).cloned());
     unread_texts.retain(|text| !text.is_empty());
-    Ok(unread_texts)
+    let mut descriptions = Vec::from_iter(unread_texts.iter().map(|text| quote_text(text)));
+    for (index, name) in layout.names.iter().enumerate() {
+        if !name.is_empty() && !known.contains(&name.as_str()) {
+            descriptions.push(quote_text(name));
+        } else if name.is_empty() && filled_indices.contains(&index) {
+            descriptions.push(describe_column(index, name));
+        }
+    }
+    Ok(UnreadTexts(descriptions))
+}
+
+/// Counts the wallet addresses anywhere in `text`.
+pub fn count_addresses(text: &str) -> usize {
+    text.to_ascii_lowercase().matches("mpa1q").count()
+}
+
+/// `cell` still has its quotes.
+fn is_empty_cell(cell: &str) -> bool {
+    cell.chars().all(|character| character.is_whitespace() || character == '"')
+}
+
+fn describe_column(index: usize, name: &str) -> String {
+    match name {
+        "" => format!("the untitled column {}", index + 1),
+        _ => format!("the column {}", quote_text(name)),
+    }
 }
 
 /// What a file's header and the lengths of its rows show.
@@ -131,11 +159,11 @@ impl Layout<'_> {
         }
         for (index, (name, cell)) in self.names.iter().zip(cells).enumerate() {
             let is_unknown = !self.known.contains(&name.as_str());
-            if is_unknown && !self.absent.is_empty() && !cell.trim_matches([' ', '"']).is_empty() {
+            if is_unknown && !self.absent.is_empty() && !is_empty_cell(cell) {
                 return Err(format!(
-                    "the column {} is unknown, and the header lacks {}; rename or remove that \
+                    "{} is unknown, and the header lacks {}; rename or remove that \
                      column, or add the missing ones, which may be empty",
-                    quote_text(name),
+                    describe_column(index, name),
                     self.absent.join(", ")
                 ));
             }

@@ -192,7 +192,14 @@ pub fn run_command<A: clap::Args>(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = runtime.block_on(command(&context, args.command)).unwrap_or_else(|error| {
         let (outcome, code) = classify_error(&error);
-        context.printer.print_error(&ErrorBody::new(code, format!("{error:#}")));
+        let message = format!("{error:#}");
+        context.printer.print_error(&match error.downcast_ref() {
+            // The node's summary can be more specific than that of its code.
+            Some(ClientError::Api(body)) if body.code == code => {
+                ErrorBody { message, ..body.clone() }
+            }
+            _ => ErrorBody::new(code, message),
+        });
         outcome
     });
     Ok(ExitCode::from(outcome as u8))

@@ -11,9 +11,11 @@ use meshpay_planner::{
     EXTRA_MONEY_PERCENT, Forecast, KIOSK_RANGE_M, PaidShares, Plan, forecast_purchases,
     plan_channels,
 };
+use meshpay_protocol::Amount;
 use meshpay_runtime::model::format_amount;
 
 use self::input::Input;
+use crate::amount::parse_amount;
 use crate::console::print_line;
 use crate::planning::{Assumptions, describe_plan};
 use crate::wallet::output::{escape_text, format_table};
@@ -43,6 +45,10 @@ pub struct PlanArgs {
     /// A CSV file of past purchases, with payer, payee and amount
     #[arg(long, value_name = "FILE")]
     purchases: Option<PathBuf>,
+    /// The sum of all members' money by your own budget, as in 100.00. A members' file with a title or a
+    /// further column needs it
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_amount)]
+    total: Option<u64>,
     /// The roster to write, for `meshpay ledger setup`
     #[arg(long = "out", value_name = "FILE")]
     roster_path: PathBuf,
@@ -51,7 +57,7 @@ pub struct PlanArgs {
 }
 
 pub fn plan_town(args: PlanArgs) -> anyhow::Result<ExitCode> {
-    let input = Input::read(&args.members, args.purchases.as_deref())?;
+    let input = Input::read(&args.members, args.purchases.as_deref(), args.total.map(Amount))?;
     for path in [&args.members].into_iter().chain(&args.purchases) {
         ensure!(
             args.roster_path.canonicalize().ok() != Some(path.canonicalize()?),

@@ -35,7 +35,8 @@ pub struct BatchArgs {
     /// money once more, and that --batch is not that name mistyped
     #[arg(long, value_name = "NAME")]
     after: Vec<BatchName>,
-    /// The sum of all rows by your own budget, as in 100.00. If it differs, nobody is paid
+    /// The sum of all rows by your own budget, as in 100.00. If it differs, nobody is paid. A file with
+    /// a title or a further column needs it
     #[arg(long, value_name = "AMOUNT", value_parser = parse_amount)]
     total: Option<u64>,
     /// Check the file and the funds and show what would be paid, without paying
@@ -55,7 +56,8 @@ pub struct BatchArgs {
 }
 
 pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Result<Outcome> {
-    let recipients = read_recipients(context, &args.file, args.total)?;
+    let (recipients, warning) = read_recipients(&args.file, args.total, args.dry_run)?;
+    context.printer.print_warnings(warning.as_slice());
     let options = BatchOptions {
         batch: args.batch.clone(),
         after: args.after.clone(),
@@ -78,11 +80,11 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
     if args.dry_run
         && let Err(BatchError::Repeats { statuses, .. }) = &result
     {
-        print_plan(context, &recipients, statuses, &Forecast::default())?;
+        print_plan(context, &recipients, statuses, &Forecast::default(), warning.as_slice())?;
     }
     let mut run = result.map_err(|error| describe_error(error, &args))?;
     if args.dry_run {
-        print_plan(context, &recipients, &run.statuses, &run.forecast)?;
+        print_plan(context, &recipients, &run.statuses, &run.forecast, warning.as_slice())?;
         return Ok(match (run.forecast.failures.is_empty(), run.forecast.doubts.is_empty()) {
             (false, _) => Outcome::Negative,
             (true, false) => Outcome::Undecided,
@@ -116,7 +118,9 @@ fn describe_error(error: BatchError<ClientError>, args: &BatchArgs) -> anyhow::E
     match error {
         BatchError::Call(error) => anyhow!(error).context("nothing was paid"),
         BatchError::Home(error) => anyhow!(error).context("nothing was paid"),
-        BatchError::Refused(error) | BatchError::Repeats { error, .. } => anyhow!(error.message),
+        BatchError::Refused(error) | BatchError::Repeats { error, .. } => {
+            ClientError::Api(error).into()
+        }
         BatchError::OwnAddress => {
             anyhow!("nothing was paid: {} lists this wallet's own address", args.file.display())
         }

@@ -40,9 +40,10 @@ impl Printer {
         }
     }
 
+    /// Prints on standard error, also with `--json`.
     pub fn print_warnings(&self, warnings: &[String]) {
         for warning in warnings {
-            self.print_note(&format!("warning: {warning}"));
+            print_diagnostic(format!("warning: {warning}"));
         }
     }
 

@@ -118,7 +118,7 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
         request.amount_cents = Some(quote.amount_cents);
     }
     // Printed first, so that the id survives an interruption of this command.
-    context.printer.print_note(&format!("Payment {id}"));
+    crate::console::print_diagnostic(format!("Payment {id}"));
     let (client, target) = (args.limits.create_client(context)?, request.target.clone());
     match send_payment(&client, request, args.first).await {
         Ok(payment) => Ok(report_payment(context, &payment, &payees)),

@@ -93,7 +93,7 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
     {
         let legacy_ids = iter_legacy_payment_ids("refund", sale.payer, sale.payment_id.to_string());
         let records = fetch_payee_records(&pay_client, &mut request, sale.payer).await?;
-        send_unverified_payment(&pay_client, request, &records, legacy_ids).await?
+        send_unverified_payment(&pay_client, request, &records, legacy_ids, args.force).await?
     } else {
         send_payment(&pay_client, request, args.force).await?
     };

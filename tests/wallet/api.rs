@@ -1,5 +1,6 @@
 //! The HTTP API, the library and the node as a process.
 
+pub mod abandoned_requests;
 pub mod batches;
 pub mod deadlines;
 pub mod embedding;

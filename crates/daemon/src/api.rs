@@ -2,6 +2,7 @@
 
 mod access;
 mod arrival;
+mod client_connection;
 mod connections;
 mod handlers;
 mod listener;

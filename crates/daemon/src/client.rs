@@ -635,6 +635,10 @@ impl meshpay_runtime::client::WalletClient for Client {
         Client::list_history(self, before, limit).await
     }
 
+    async fn get_payment(&self, id: PaymentId) -> Result<Payment, ClientError> {
+        self.wait_for_payment(id, Wait::None, Duration::ZERO).await
+    }
+
     async fn get_known_channel_history(&self, payee: NodeKey) -> Result<HistoryState, ClientError> {
         Client::get_known_channel_history(self, payee).await
     }

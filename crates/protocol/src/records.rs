@@ -41,6 +41,10 @@ pub struct Payment {
     pub deadline: Timestamp,
     #[n(3)]
     pub status: PaymentStatus,
+    /// The length of the history at its creation; its own entry is written when it ends. `None` if the record was
+    /// built from a receipt, or stored by release 0.5 or earlier.
+    #[n(4)]
+    pub start_sequence: Option<u64>,
 }
 
 /// The route of an attempt.

@@ -4,22 +4,24 @@
 //! key and the number of failures before it, so the node's history says who has been paid.
 
 mod forecast;
+mod lost_payments;
 mod name;
 mod payments;
 mod recipients;
+mod records;
 mod repeats;
 mod runs;
 mod status;
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
 use meshpay_protocol::NodeKey;
 use tempfile::NamedTempFile;
 
 pub use self::forecast::{Forecast, MAX_FAILURE_COUNT};
 use self::forecast::{forecast_payments, uses_releasable_reservation};
+use self::lost_payments::find_lost_repeats;
 pub use self::name::BatchName;
 use self::payments::pay_recipients;
 pub use self::recipients::{Recipient, RecipientList};
@@ -28,9 +30,7 @@ use self::runs::RunRegistry;
 pub use self::status::Status;
 use self::status::{describe_history_doubt, find_statuses, verify_histories};
 use crate::client::WalletClient;
-use crate::model::{
-    BatchSummary, ErrorBody, ErrorCode, Failure, FailureParty, Funds, HistoryState, Message, Text,
-};
+use crate::model::{BatchSummary, ErrorBody, ErrorCode, Funds, HistoryState, Text};
 use crate::{Home, HomeError};
 
 /// How many payments run at one time by default.
@@ -112,6 +112,8 @@ pub struct BatchRun<'a, C> {
     pub history: HistoryState,
     batch: Batch<'a, C>,
     histories: Vec<HistoryState>,
+    /// Whether the node may lack a payment on any channel, so that each row first asks its recipient.
+    may_lack_payments: bool,
     repeats: Repeats,
     funds: Funds,
     /// Shows the due rows to other runs until it is dropped. A dry run has none.
@@ -126,8 +128,14 @@ impl<'a, C: WalletClient> Batch<'a, C> {
         let info = client.get_info().await.map_err(BatchError::Call)?;
         let registry = RunRegistry::lock_home(home, || report_event(BatchEvent::Waiting)).await?;
         let planned = registry.list_planned_payments()?;
-        let (statuses, repeats) =
-            find_statuses(client, &options.batch, recipients, &planned, &options.after).await?;
+        let (statuses, earlier_payments) =
+            find_statuses(client, options, recipients, &planned).await?;
+        let due = recipients.iter().zip(&statuses).filter(|it| matches!(it.1, Status::Due { .. }));
+        let due_cents = HashMap::from_iter(due.map(|(it, _)| (it.key, it.amount_cents)));
+        let has_lost_history = histories.contains(&HistoryState::Lost);
+        let repeats =
+            Repeats::find(&due_cents, &earlier_payments, &options.after, has_lost_history);
+        let may_lack_payments = info.history != HistoryState::Complete;
         let history_doubt =
             describe_history_doubt(&statuses, &histories).filter(|_| !options.force);
         match (repeats.describe_refusal(&options.after), history_doubt) {
@@ -145,6 +153,22 @@ impl<'a, C: WalletClient> Batch<'a, C> {
                 return Err(BatchError::Repeats { error, statuses });
             }
         }
+        let may_name_lost_batch = options.force && may_lack_payments;
+        if !due_cents.is_empty()
+            && !may_name_lost_batch
+            && let Some(name) = repeats.find_unknown_predecessor(&options.after)
+        {
+            let remedy = match may_lack_payments {
+                true => "; if the wallet's data is from a backup that lacks it, add --force",
+                false => "",
+            };
+            let message = format!(
+                "nothing was paid: --after {} names no batch or payment that this wallet has started. \
+                 Correct or remove it{remedy}",
+                name.to_quoted()
+            );
+            return Err(BatchError::refuse(Text::ErrorBatchRepeats, message));
+        }
         if recipients.iter().any(|recipient| recipient.key == info.key) {
             return Err(BatchError::OwnAddress);
         }
@@ -160,12 +184,19 @@ impl<'a, C: WalletClient> Batch<'a, C> {
             rows.clone().filter(|(_, it)| options.is_dry_run && **it != HistoryState::Complete);
         let lost_repeats =
             find_lost_repeats(&self, &repeats, unverified.map(|((it, _), _)| it)).await;
-        let due = rows.map(|((recipient, _), _)| recipient);
+        let due = rows.clone().map(|((recipient, _), _)| recipient);
         let due = Vec::from_iter(due.filter(|it| !lost_repeats.failures.contains_key(&it.key)));
         let funds = query_client.get_funds().await.map_err(BatchError::Call)?;
         let mut forecast = forecast_payments(query_client, options, &funds, &due).await?;
-        forecast.failures.extend(lost_repeats.failures);
-        forecast.doubts.extend(lost_repeats.doubts);
+        if options.is_dry_run && may_lack_payments && forecast.failures.len() < MAX_FAILURE_COUNT {
+            // These are asked after their quotes, so that an absent recipient delays no dry run by the timeout.
+            let rows = rows.filter(|(_, history)| **history == HistoryState::Complete);
+            let payable = rows.map(|((it, _), _)| it);
+            let payable =
+                Vec::from_iter(payable.filter(|it| !forecast.failures.contains_key(&it.key)));
+            forecast.extend(find_lost_repeats(&self, &repeats, payable.into_iter()).await);
+        }
+        forecast.extend(lost_repeats);
         let history = info.known_channel_history;
         Ok(BatchRun {
             statuses,
@@ -173,6 +204,7 @@ impl<'a, C: WalletClient> Batch<'a, C> {
             history,
             batch: self,
             histories,
+            may_lack_payments,
             repeats,
             funds,
             run_file,
@@ -195,56 +227,8 @@ impl<C: WalletClient> BatchRun<'_, C> {
             false if forecast.priority_keys.contains(&it.key) => 1,
             false => 2,
         };
-        pay_recipients(batch, repeats, get_stage, histories, statuses).await;
-    }
-}
-
-/// Asks each of `recipients` for the payments that the wallet may have lost, as their rows will.
-async fn find_lost_repeats<C: WalletClient>(
-    &Batch { client, options, .. }: &Batch<'_, C>,
-    repeats: &Repeats,
-    recipients: impl Iterator<Item = &Recipient> + Clone,
-) -> Forecast {
-    let mut unasked = HashSet::<_>::from_iter(recipients.clone().map(|it| it.key));
-    let mut answers = stream::iter(recipients)
-        .map(async |it| (it, client.list_payee_records(it.key, options.timeout).await))
-        .buffer_unordered(options.parallel_count.into());
-    let mut forecast = Forecast::default();
-    while forecast.doubts.len() < MAX_FAILURE_COUNT
-        && let Some((recipient, answer)) = answers.next().await
-    {
-        unasked.remove(&recipient.key);
-        match answer {
-            Ok(records) => {
-                let cause = repeats.describe_lost_repeat(
-                    recipient,
-                    &records,
-                    &options.batch,
-                    &options.after,
-                );
-                forecast.failures.extend(cause.map(|it| (recipient.key, build_repeat_failure(it))));
-            }
-            Err(error) => _ = forecast.doubts.insert(recipient.key, error.to_string()),
-        }
-    }
-    let cause = format!(
-        "its payments were not listed, since {MAX_FAILURE_COUNT} other recipients did not answer"
-    );
-    forecast.doubts.extend(unasked.into_iter().map(|key| (key, cause.clone())));
-    forecast
-}
-
-fn build_repeat_failure(message: String) -> Failure {
-    let next_step = Message::from(Text::CorrectBatchName);
-    Failure {
-        reason: "repeats_lost_payment".to_owned(),
-        cause: Text::RepeatsLostPayment.into(),
-        message,
-        remedy: next_step.text.clone(),
-        next_step,
-        party: Some(FailureParty::Payer),
-        relay: None,
-        locked_cents: None,
+        pay_recipients(batch, repeats, get_stage, histories, self.may_lack_payments, statuses)
+            .await;
     }
 }
 

@@ -39,6 +39,8 @@ pub trait WalletClient {
     async fn get_info(&self) -> Result<Info, Self::Error>;
     async fn get_funds(&self) -> Result<Funds, Self::Error>;
     async fn list_active_payments(&self) -> Result<Vec<Payment>, Self::Error>;
+    /// Does not wait for a status.
+    async fn get_payment(&self, id: PaymentId) -> Result<Payment, Self::Error>;
     async fn list_history(
         &self,
         before: Option<u64>,
@@ -98,7 +100,7 @@ pub async fn fetch_payee_records<C: WalletClient>(
     client.list_payee_records(payee, request.get_timeout()).await
 }
 
-/// As [`send_payment`] with `force`, for a payment that release 0.2 may have made with one of
+/// As [`send_payment`], for a payment that release 0.2 may have made with one of
 /// `legacy_ids` in lost history. Its payee cannot relate those to the id of `request`, and so must
 /// first list its `records`.
 pub async fn send_unverified_payment<C: WalletClient>(
@@ -106,6 +108,7 @@ pub async fn send_unverified_payment<C: WalletClient>(
     request: PayRequest,
     records: &[PayeeRecord],
     legacy_ids: impl Iterator<Item = PaymentId>,
+    force: bool,
 ) -> Result<Payment, C::Error> {
     let paid_ids = HashSet::<_>::from_iter(records.iter().map(|record| record.id));
     for id in legacy_ids.take_while(|_| !paid_ids.is_empty()).filter(|id| paid_ids.contains(id)) {
@@ -115,7 +118,7 @@ pub async fn send_unverified_payment<C: WalletClient>(
             return Ok(payment);
         }
     }
-    send_payment(client, request, true).await
+    send_payment(client, request, force).await
 }
 
 /// Repeats `read` until `is_verified` holds for its result, or [`VERIFICATION_TIMEOUT`] has passed.

@@ -15,8 +15,18 @@ use crate::money_table::{Columns, read_money_table};
 
 const COLUMNS: Columns<5> = Columns {
     required: &["name"],
-    optional: &["kind", "address", "funds", "peer", "deposit", "peer_deposit"],
-    labels: &["daily_takings", "max_takings", "private"],
+    optional: &[
+        "kind",
+        "address",
+        "funds",
+        "peer",
+        "deposit",
+        "peer_deposit",
+        "private",
+        "daily_takings",
+        "max_takings",
+    ],
+    labels: &[],
     amounts: ["funds", "daily_takings", "max_takings", "deposit", "peer_deposit"],
 };
 

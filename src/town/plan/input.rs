@@ -3,19 +3,17 @@
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
+use anyhow::ensure;
 use meshpay_base::NodeKind;
 use meshpay_planner::{Member, Position, Purchase, Town};
 use meshpay_protocol::Amount;
 use meshpay_table::{Row, quote_text, read_text};
 
-use crate::console::print_diagnostic;
 use crate::ledger::roster::table::{self as roster, derive_name_key};
-use crate::money_table::{Columns, parse_money_table, read_money_table};
+use crate::money_table::{Columns, count_addresses, parse_money_table, read_money_table};
 use crate::wallet::output::escape_cell;
 
 const MAX_MEMBER_COUNT: usize = 100_000;
-/// The titles and unknown columns that a warning shows.
-const MAX_QUOTED_COUNT: usize = 5;
 /// Half the equator.
 const MAX_COORDINATE_M: f64 = 2e7;
 const MEMBER_COLUMNS: Columns<2> = Columns {
@@ -51,16 +49,21 @@ pub struct Input {
 }
 
 impl Input {
-    pub fn read(members_path: &Path, purchases_path: Option<&Path>) -> anyhow::Result<Self> {
+    /// The members' money must add up to `expected_total`, which a file with unread text needs.
+    pub fn read(
+        members_path: &Path,
+        purchases_path: Option<&Path>,
+        expected_total: Option<Amount>,
+    ) -> anyhow::Result<Self> {
         let mut input = Self::default();
-        input.read_members(members_path)?;
+        input.read_members(members_path, expected_total)?;
         if let Some(path) = purchases_path {
             input.read_purchases(path)?;
         }
         Ok(input)
     }
 
-    fn read_members(&mut self, path: &Path) -> anyhow::Result<()> {
+    fn read_members(&mut self, path: &Path, expected_total: Option<Amount>) -> anyhow::Result<()> {
         let (text, mut keys, mut total) = (read_text(path)?, HashSet::new(), Amount::ZERO);
         let unread_texts =
             parse_money_table(path, &text, &MEMBER_COLUMNS, |row, [money, daily_takings]| {
@@ -88,15 +91,17 @@ impl Input {
                 });
                 Ok(())
             })?;
-        if !unread_texts.is_empty() {
-            let quoted =
-                Vec::from_iter(unread_texts.iter().take(MAX_QUOTED_COUNT).map(|it| quote_text(it)));
-            print_diagnostic(format!(
-                "warning: {}: not read: {}",
-                path.display(),
-                quoted.join(", ")
-            ));
-        }
+        // `ledger setup` would create and fund a new wallet for a member whose address is not read.
+        let address_count = count_addresses(&text);
+        ensure!(
+            address_count <= keys.len(),
+            "{} holds {address_count} addresses, but the column address has {}; give their column that title, \
+             or remove the other addresses",
+            path.display(),
+            keys.len()
+        );
+        unread_texts.check_total(path, total, expected_total)?;
+        unread_texts.print_warning(path);
         // A row may name a kiosk whose own row comes later.
         parse_money_table(path, &text, &MEMBER_COLUMNS, |row, _| {
             if row.get_text("nearest_kiosk").is_empty() {

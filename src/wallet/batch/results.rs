@@ -188,6 +188,7 @@ pub fn print_plan(
     recipients: &[Recipient],
     statuses: &[Status],
     Forecast { failures, doubts, .. }: &Forecast,
+    file_warnings: &[String],
 ) -> anyhow::Result<()> {
     let summary = &summarize_rows(recipients, statuses);
     let failed = recipients.iter().filter_map(|it| Some((it, failures.get(&it.key)?)));
@@ -200,7 +201,9 @@ pub fn print_plan(
     }));
     let rows: Vec<Row> =
         recipients.iter().zip(statuses).map(|(it, status)| Row::describe(it, status)).collect();
-    let plan = json!({ "recipients": rows, "summary": summary, "failures": causes, "undecided": undecided });
+    let plan = json!({
+        "recipients": rows, "summary": summary, "failures": causes, "undecided": undecided, "warnings": file_warnings
+    });
     context.printer.print_result(&plan, || {
         let cells = recipients.iter().zip(&rows).map(|(recipient, row)| {
             let (name, node) =
@@ -226,7 +229,8 @@ pub fn print_plan(
     if failures.len() >= MAX_FAILURE_COUNT {
         warnings.push(format!("the check stops after {MAX_FAILURE_COUNT} failures"));
     }
-    context.printer.print_warnings(&warnings);
+    // The JSON has these as `failures` and `undecided`.
+    warnings.iter().for_each(|warning| context.printer.print_note(&format!("warning: {warning}")));
     Ok(())
 }
 

@@ -29,7 +29,9 @@ def check_batch(home: str, *addresses: str) -> None:
     """Stop the wallet while its second recipient is paused, and finish the batch after a start."""
     config = Path(home, "config.toml").read_text()
     wallet = meshpay.Wallet.start(home, config)
-    wait_until(lambda: wallet.get_info().known_channel_history == "complete")
+    # Without a sync, the second row would wait for its recipient's records, and start no payment.
+    wallet.visit_ledger()
+    wait_until(lambda: wallet.get_info().history == "complete")
     print("started", flush=True)
     wait_until(Path(home, "recipient-is-paused").exists)
     recipients = [meshpay.BatchRecipient(address=it, amount_cents=1000) for it in addresses]

@@ -263,6 +263,7 @@ fn request_has_at_most_ten_thousand_recipients() {
 fn python_app_finishes_a_batch_after_a_restart() {
     let directory = generate_bindings();
     let mut payout = Payout::start();
+    payout.network.start_ledger();
     let nodes = &mut payout.network.nodes;
     nodes[1].kill();
     // An app's home has no token.
@@ -275,6 +276,8 @@ fn python_app_finishes_a_batch_after_a_restart() {
     command.arg(&home).args(&payout.addresses);
     let mut app = Process::spawn(command);
     app.wait_for_log("started");
+    payout.network.kill_ledger();
+    let nodes = &mut payout.network.nodes;
     nodes[2].get_process().send_signal(Signal::STOP);
     fs::write(home.join("recipient-is-paused"), "").unwrap();
     app.wait_for_log("restarted");

@@ -1,6 +1,8 @@
 //! An aid agency pays a spreadsheet of recipients.
 
+mod control_total;
 mod faults;
+mod predecessors;
 
 use std::collections::HashMap;
 use std::fs;
@@ -80,7 +82,7 @@ fn rerun_retries_only_what_failed_whatever_changes_in_the_file() {
     fs::remove_file(agency.path.with_extension("week-1.result.csv")).unwrap();
     for _ in 0..2 {
         assert_contains(
-            &agency.run("week-1", &[]).expect_code(0).stdout,
+            &agency.run("week-1", &["--total=23.50"]).expect_code(0).stdout,
             "amount has changed for 1",
         );
         assert_eq!(agency.read_column("amount"), ["12.50", "10.00"]);
@@ -90,8 +92,8 @@ fn rerun_retries_only_what_failed_whatever_changes_in_the_file() {
         ["receipt", "verify", &agency.read_column("receipt")[0], "--payee", &agency.addresses[1]];
     agency.network.nodes[0].run(&arguments).expect_code(0);
 
-    agency.run("Weak 1", &[]).expect_error(1, "pass --after \"week-1\"");
-    agency.run("Week 2", &["--after", "Week 1"]).expect_code(0);
+    agency.run("Weak 1", &["--total=23.50"]).expect_error(1, "pass --after \"week-1\"");
+    agency.run("Week 2", &["--after", "Week 1", "--total=23.50"]).expect_code(0);
     agency.expect_received([2100, 2500]);
 }
 

@@ -187,7 +187,8 @@ fn payment_of_all_warns_of_the_money_that_it_leaves() {
     let address = network.nodes[1].get_address();
     wait_until("the payee has the payment", || network.nodes[2].is_idle());
     let exit = network.nodes[2].run(&["pay", &address, "--all", "--json"]).expect_code(0);
-    assert_eq!(exit.stderr, "", "a payment of the whole balance has no warning");
+    let expected = format!("Payment {}\n", exit.parse_json()["id"].as_str().unwrap());
+    assert_eq!(exit.stderr, expected, "a payment of the whole balance has no warning");
 }
 
 #[test]

@@ -11,7 +11,7 @@ use rustix::process::Signal;
 use crate::api::http::send_request;
 use crate::cli::owned::{assert_only_channel_funds, find_total_cents};
 use crate::ledger::closes::find_channel;
-use crate::support::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, PAYMENT_ID};
+use crate::support::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, PAYMENT_ID, get_text};
 use crate::support::process::wait_until;
 
 pub fn copy_as_image(home: &Path, image: &Path) {
@@ -313,4 +313,49 @@ fn image_that_no_peer_exposes_learns_its_later_channel_from_a_neighbor() {
     fs::rename(image, home).unwrap();
     network.nodes[1].start();
     wait_until("the later channel is known", || count_channels(&network.nodes[1]) == 2);
+}
+
+/// Node 0 and node 3 become neighbors at their next start. So node 1 reaches node 3 without node 2, which would
+/// tell it of their channel.
+fn start_ring() -> Network {
+    let network = Network::start(4, &[[0, 1], [2, 3], [0, 3]]);
+    for (index, other) in [(0, 3), (3, 0)] {
+        let address = network.nodes[other].home.read_config().unwrap().udp_listen.unwrap();
+        network.nodes[index].edit_config(|it| it.neighbors.push(address.into()));
+    }
+    network
+}
+
+#[test]
+fn image_that_lacks_a_channel_pays_no_batch_again_under_a_mistyped_name() {
+    let mut network = start_ring();
+    let path = network.directory.path().join("list.csv");
+    fs::write(&path, format!("address,amount\n{},4\n", network.nodes[3].get_address())).unwrap();
+    let run_batch = |network: &Network, options: &[&str]| {
+        network.nodes[1].run(&[&["pay-all", path.to_str().unwrap()], options].concat())
+    };
+    roll_back_across_channel(&mut network, |it| {
+        _ = run_batch(it, &["--batch=Week 1"]).expect_code(0)
+    });
+    network.nodes[3].start();
+    let rerun = run_batch(&network, &["--batch=Wek 1"]);
+    assert_eq!(rerun.code, Some(3), "the batch has paid again: {}", rerun.stdout);
+    run_batch(&network, &["--batch=Wek 1", "--dry-run"]).expect_error(3, "this wallet has lost");
+    run_batch(&network, &["--batch=Week 2", "--after=Week 1"]).expect_error(1, "add --force");
+    run_batch(&network, &["--batch=Week 2", "--after=Week 1", "--force"]).expect_code(0);
+}
+
+#[test]
+#[should_panic(expected = "the sale was returned twice")]
+fn image_that_lacks_a_channel_refunds_no_sale_that_it_has_repaid_by_hand() {
+    let mut network = start_ring();
+    let receipt = get_text(&network.pay_invoice(3, 1, "4.00")["receipt"]);
+    network.wait_until_idle();
+    let address = network.nodes[3].get_address();
+    roll_back_across_channel(&mut network, |it| {
+        _ = it.nodes[1].run_json(&["pay", &address, "4.00"])
+    });
+    network.nodes[3].start();
+    let refund = network.nodes[1].run(&["refund", &receipt]);
+    assert_ne!(refund.code, Some(0), "the sale was returned twice");
 }

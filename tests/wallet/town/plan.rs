@@ -16,11 +16,20 @@ market,kiosk,100.00,,90,0
 const PURCHASES: &str = "payer,payee,amount\n\"#1 Ana\",bakery,4.50\n\"#1 ana\",Bakery,3.00\n";
 
 fn run_plan(directory: &Path, members: &str, purchases: &str) -> Exit {
+    run_plan_with_options(directory, members, purchases, &[])
+}
+
+fn run_plan_with_options(
+    directory: &Path,
+    members: &str,
+    purchases: &str,
+    options: &[&str],
+) -> Exit {
     fs::write(directory.join("members.csv"), members.replace("\n#1 Ana", "\n\"#1 Ana\"")).unwrap();
     fs::write(directory.join("purchases.csv"), purchases).unwrap();
     let arguments =
         ["town", "plan", "members.csv", "--purchases=purchases.csv", "--out=roster.csv"];
-    Exit::run(create_command(&arguments).current_dir(directory))
+    Exit::run(create_command(&arguments).args(options).current_dir(directory))
 }
 
 /// Starts the town of [`MEMBERS`] with its planned channels, of which Ana's with the bakery is private.
@@ -133,7 +142,8 @@ fn unknown_column_is_named_and_changes_no_channel() {
     assert_eq!(run_plan(directory.path(), MEMBERS, PURCHASES).stderr, "");
     let expected = read_roster();
     let members = MEMBERS.replace('\n', ",note\n").replacen("note", "adress", 1);
-    let exit = run_plan(directory.path(), &members, PURCHASES);
+    run_plan(directory.path(), &members, PURCHASES).expect_error(1, "pass --total");
+    let exit = run_plan_with_options(directory.path(), &members, PURCHASES, &["--total=1320.00"]);
     assert!(exit.stderr.contains("members.csv: not read: \"adress\""), "{}", exit.stderr);
     assert_eq!(read_roster(), expected);
 }

@@ -23,7 +23,7 @@ pub(super) use self::pauses::{PauseMonitor, PauseSubscription};
 /// The most headers that hyper accepts.
 const MAX_HEADER_COUNT: usize = 100;
 
-/// When the last bytes that were read from a connection arrived. An extension of each of its requests.
+/// When the last bytes that were read from a connection arrived.
 #[derive(Clone, Default)]
 pub(super) struct ArrivalTime(Arc<AtomicU64>);
 
@@ -35,7 +35,7 @@ impl ArrivalTime {
 }
 
 /// Reads a connection, and updates its [`ArrivalTime`].
-pub(super) struct TimestampedReader(pub OwnedReadHalf, pub ArrivalTime, pub PauseSubscription);
+pub(super) struct TimestampedReader(pub Arc<OwnedReadHalf>, pub ArrivalTime, pub PauseSubscription);
 
 impl AsyncRead for TimestampedReader {
     fn poll_read(
@@ -44,6 +44,7 @@ impl AsyncRead for TimestampedReader {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let Self(stream, ArrivalTime(arrival_time), pauses) = &*self;
+        let stream = &**stream;
         loop {
             // After a pause, the header timeout fires before the readiness event. So this reads
             // without one too, or a request that has arrived would get no answer.

@@ -27,13 +27,12 @@ use tokio_io_timeout::TimeoutWriter;
 use tower_layer::Layer;
 
 use super::arrival::{ArrivalTime, PauseMonitor, TimestampedReader, enable_timestamps};
+use super::client_connection::{ClientConnection, DISCONNECT_TIMEOUT};
 use super::{ErrorResponse, IO_TIMEOUT};
 
 const MAX_HEAD_BYTES: usize = 16 << 10;
 /// Connections past the limit that are told so. Further ones are closed at once.
 const MAX_REJECTED_CONNECTION_COUNT: usize = 32;
-/// How long the handler of a disconnected client runs on, to pass its request to the node.
-const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The time between two requests that [`throttle_request`] delays.
 const THROTTLE_INTERVAL: Duration = Duration::from_millis(1);
@@ -129,8 +128,8 @@ pub(super) async fn serve_connections(
         if connections.len() < max_count || free_slot(&mut connections, max_count) {
             let authentication = Authentication::default();
             let service = Extension(authentication.clone()).layer(router.clone());
-            let arrival_time = ArrivalTime::default();
-            let service = TowerToHyperService::new(Extension(arrival_time.clone()).layer(service));
+            let (stream, connection) = wrap_stream(stream, &pauses);
+            let service = TowerToHyperService::new(Extension(connection).layer(service));
             let service = service_fn(move |request: Request<Incoming>| {
                 if request.method().is_safe() {
                     Either::Left(service.call(request).map(|Ok(response)| Ok(response)))
@@ -138,7 +137,6 @@ pub(super) async fn serve_connections(
                     Either::Right(spawn_handler(service.call(request).map(|Ok(response)| response)))
                 }
             });
-            let stream = wrap_stream(stream, arrival_time, &pauses);
             let task = tasks.spawn(create_builder().serve_connection(stream, service));
             connections.insert(accepted_count, (task, authentication));
             accepted_count += 1;
@@ -146,7 +144,7 @@ pub(super) async fn serve_connections(
             let message = format!("api_limits.max_connection_count = {max_count} is reached");
             let error = ErrorResponse(ErrorBody::new(ErrorCode::LimitReached, message));
             let service = TowerToHyperService::new(Router::new().fallback(async || error));
-            let stream = wrap_stream(stream, ArrivalTime::default(), &pauses);
+            let (stream, _) = wrap_stream(stream, &pauses);
             rejections.spawn(create_builder().keep_alive(false).serve_connection(stream, service));
         }
     }
@@ -194,12 +192,15 @@ fn create_builder() -> http1::Builder {
 
 fn wrap_stream(
     stream: TcpStream,
-    arrival_time: ArrivalTime,
     pauses: &Arc<PauseMonitor>,
-) -> TokioIo<impl AsyncRead + AsyncWrite + Unpin + use<>> {
+) -> (TokioIo<impl AsyncRead + AsyncWrite + Unpin + use<>>, ClientConnection) {
     let pauses = pauses.subscribe(&stream);
     let (reader, writer) = stream.into_split();
     let mut writer = TimeoutWriter::new(writer);
     writer.set_timeout(Some(IO_TIMEOUT));
-    TokioIo::new(tokio::io::join(TimestampedReader(reader, arrival_time, pauses), Box::pin(writer)))
+    let (reader, arrival_time) = (Arc::new(reader), ArrivalTime::default());
+    let connection =
+        ClientConnection { reader: Arc::downgrade(&reader), arrival_time: arrival_time.clone() };
+    let reader = TimestampedReader(reader, arrival_time, pauses);
+    (TokioIo::new(tokio::io::join(reader, Box::pin(writer))), connection)
 }

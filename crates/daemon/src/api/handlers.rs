@@ -12,7 +12,7 @@ use meshpay_runtime::model::*;
 use tokio::sync::{Mutex, oneshot};
 
 use super::ErrorResponse;
-use super::arrival::ArrivalTime;
+use super::client_connection::ClientConnection;
 use crate::qr;
 
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -46,10 +46,10 @@ pub(super) async fn visit_ledger(State(wallet): State<Wallet>) -> Answer<Info> {
     responses((status = OK, description = "The payment", body = Payment)))]
 pub(super) async fn create_payment(
     State(wallet): State<Wallet>,
-    Extension(arrival_time): Extension<ArrivalTime>,
+    Extension(connection): Extension<ClientConnection>,
     Json(mut request): Json<PayRequest>,
 ) -> Answer<Payment> {
-    request.sent_at_ms = request.sent_at_ms.or(arrival_time.get_unix_ms());
+    request.sent_at_ms = request.sent_at_ms.or(connection.arrival_time.get_unix_ms());
     Ok(Json(wallet.create_payment(request).await?))
 }
 
@@ -62,9 +62,10 @@ pub(super) async fn create_payment(
     responses((status = OK, description = "The state of each row", body = BatchResult)))]
 pub(super) async fn pay_batch(
     State(wallet): State<Wallet>,
+    Extension(connection): Extension<ClientConnection>,
     Json(request): Json<BatchRequest>,
 ) -> Answer<BatchResult> {
-    Ok(Json(wallet.pay_batch(request).await?))
+    Ok(Json(wallet.pay_batch_until(request, move || connection.is_closed()).await?))
 }
 
 /// Returns the payments that are not final.
@@ -146,8 +147,10 @@ pub(super) async fn list_channels(State(wallet): State<Wallet>) -> Answer<Vec<Ch
     responses((status = OK, description = "The open or proposed channel", body = OpenChannelResponse)))]
 pub(super) async fn open_channel(
     State(wallet): State<Wallet>,
+    Extension(connection): Extension<ClientConnection>,
     Json(request): Json<OpenChannelRequest>,
 ) -> Answer<OpenChannelResponse> {
+    connection.check_abandonment()?;
     Ok(Json(wallet.open_channel(request).await?))
 }
 
@@ -157,8 +160,10 @@ pub(super) async fn open_channel(
     responses((status = OK, description = "The open channel", body = OpenChannelResponse)))]
 pub(super) async fn accept_proposal(
     State(wallet): State<Wallet>,
+    Extension(connection): Extension<ClientConnection>,
     Path(id): Path<ChannelId>,
 ) -> Answer<OpenChannelResponse> {
+    connection.check_abandonment()?;
     Ok(Json(wallet.accept_proposal(id).await?))
 }
 
@@ -170,9 +175,11 @@ pub(super) async fn accept_proposal(
     responses((status = OK, description = "The channel", body = Channel)))]
 pub(super) async fn refill_channel(
     State(wallet): State<Wallet>,
+    Extension(connection): Extension<ClientConnection>,
     Path(id): Path<ChannelId>,
     Json(request): Json<RefillChannelRequest>,
 ) -> Answer<Channel> {
+    connection.check_abandonment()?;
     Ok(Json(wallet.refill_channel(id, request).await?))
 }
 
@@ -184,9 +191,11 @@ pub(super) async fn refill_channel(
     responses((status = OK, description = "The channel", body = Channel)))]
 pub(super) async fn close_channel(
     State(wallet): State<Wallet>,
+    Extension(connection): Extension<ClientConnection>,
     Path(id): Path<ChannelId>,
     Json(request): Json<CloseChannelRequest>,
 ) -> Answer<Channel> {
+    connection.check_abandonment()?;
     Ok(Json(wallet.close_channel(id, request).await?))
 }
 
@@ -354,10 +363,10 @@ pub(super) async fn list_reservations(State(wallet): State<Wallet>) -> Answer<Ve
     responses((status = OK, description = "The reservation, still opening", body = Reservation)))]
 pub(super) async fn open_reservation(
     State(wallet): State<Wallet>,
-    Extension(arrival_time): Extension<ArrivalTime>,
+    Extension(connection): Extension<ClientConnection>,
     Json(mut request): Json<ReservationRequest>,
 ) -> Answer<Reservation> {
-    request.sent_at_ms = request.sent_at_ms.or(arrival_time.get_unix_ms());
+    request.sent_at_ms = request.sent_at_ms.or(connection.arrival_time.get_unix_ms());
     Ok(Json(wallet.open_reservation(request).await?))
 }
 
@@ -367,8 +376,10 @@ pub(super) async fn open_reservation(
     responses((status = OK, description = "The reservation", body = Reservation)))]
 pub(super) async fn close_reservation(
     State(wallet): State<Wallet>,
+    Extension(connection): Extension<ClientConnection>,
     Path(id): Path<ReservationId>,
 ) -> Answer<Reservation> {
+    connection.check_abandonment()?;
     Ok(Json(wallet.close_reservation(id).await?))
 }
 
@@ -377,8 +388,10 @@ pub(super) async fn close_reservation(
     responses((status = OK, description = "The plan, with its reservations still opening", body = Preparation)))]
 pub(super) async fn prepare_for_outage(
     State(wallet): State<Wallet>,
+    Extension(connection): Extension<ClientConnection>,
     Json(request): Json<PrepareRequest>,
 ) -> Answer<Preparation> {
+    connection.check_abandonment()?;
     Ok(Json(wallet.prepare_for_outage(request).await?))
 }
 
@@ -407,8 +420,10 @@ pub(super) async fn report_device_status(
     responses((status = OK, description = "The node", body = Info)))]
 pub(super) async fn set_automatic_reservations(
     State(wallet): State<Wallet>,
+    Extension(connection): Extension<ClientConnection>,
     Json(request): Json<AutomaticReservationsRequest>,
 ) -> Answer<Info> {
+    connection.check_abandonment()?;
     Ok(Json(wallet.set_automatic_reservations(request).await?))
 }
 
@@ -434,8 +449,10 @@ pub(super) async fn get_membership(State(wallet): State<Wallet>) -> Answer<Optio
     responses((status = OK, description = "The membership", body = Membership)))]
 pub(super) async fn join_town(
     State(wallet): State<Wallet>,
+    Extension(connection): Extension<ClientConnection>,
     Json(request): Json<JoinRequest>,
 ) -> Answer<Membership> {
+    connection.check_abandonment()?;
     Ok(Json(wallet.join_town(request).await?))
 }
 

@@ -243,7 +243,9 @@ impl Payer {
         let returned_token =
             refund.and_then(|(amount, token)| (order.amount == amount).then_some(token));
         let (created_at, deadline) = (scope.now.wall, scope.now.wall + timeout);
-        let payment = Payment { order, created_at, deadline, status: PaymentStatus::Pending };
+        let start_sequence = Some(scope.services.next_history_sequence);
+        let status = PaymentStatus::Pending;
+        let payment = Payment { order, created_at, deadline, status, start_sequence };
         let active = self.insert_payment(scope, payment, scope.now.monotonic + timeout);
         active.may_retry = id_use != IdUse::FirstOrRepeat;
         active.returned_token = returned_token;

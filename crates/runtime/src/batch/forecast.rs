@@ -30,6 +30,14 @@ pub struct Forecast {
     pub doubts: HashMap<NodeKey, String>,
 }
 
+impl Forecast {
+    /// Adds the failures and the doubts of `other`.
+    pub(super) fn extend(&mut self, other: Self) {
+        self.failures.extend(other.failures);
+        self.doubts.extend(other.doubts);
+    }
+}
+
 /// Returns an error if the wallet cannot pay all of `due` with the fees.
 pub(super) async fn forecast_payments<'a, C: WalletClient>(
     client: &C,

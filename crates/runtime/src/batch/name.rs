@@ -13,8 +13,8 @@ use crate::names::fold_name;
 /// These change a name's meaning, but not its payment ids.
 const IGNORED_SYMBOLS: &str = "$%+<=>^|~";
 
-/// One spelling of a name. Letter case, spacing, punctuation and the encoding of accents do not
-/// distinguish two names.
+/// One spelling of a name. Letter case, the kind of space or punctuation between words and the
+/// encoding of accents do not distinguish two names.
 #[derive(Clone)]
 pub struct BatchName(String);
 
@@ -49,6 +49,29 @@ impl BatchName {
     /// Returns the slug that all spellings of this name share.
     pub fn to_canonical_slug(&self) -> String {
         self.to_canonical().to_slug()
+    }
+
+    /// Returns the canonical slug without its hyphens. "Week 1" and "Week1" share it, but not their payment ids.
+    pub fn to_compact_slug(&self) -> String {
+        self.to_canonical_slug().replace('-', "")
+    }
+
+    /// Returns the names that have one word boundary more or less, or none. A recipient's records hold only ids, and
+    /// all names with the same compact slug are too many to try.
+    pub fn list_boundary_variants(&self) -> Vec<Self> {
+        let slug = self.to_canonical_slug();
+        let variants = slug.char_indices().map(|(index, character)| match character {
+            '-' => format!("{}{}", &slug[..index], &slug[index + 1..]),
+            _ => format!("{}-{}", &slug[..index], &slug[index..]),
+        });
+        let variants = variants.chain([self.to_compact_slug()]).map(Self);
+        variants.filter(|name| name.to_slug() != slug).collect()
+    }
+
+    /// Returns the name in double quotes, as a POSIX shell reads it.
+    pub fn to_quoted(&self) -> String {
+        let escape = |it: char| "\"\\$`".contains(it).then_some('\\').into_iter().chain([it]);
+        format!("\"{}\"", String::from_iter(self.0.chars().flat_map(escape)))
     }
 
     fn to_canonical(&self) -> Self {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
 
+use super::lost_payments::describe_lost_repeat;
 use super::repeats::Repeats;
 use super::status::{Status, find_statuses};
 use super::{Batch, BatchEvent, Recipient};
@@ -25,6 +26,7 @@ pub async fn pay_recipients<C: WalletClient>(
     repeats: &Repeats,
     get_stage: impl Fn(&Recipient) -> usize,
     histories: &[HistoryState],
+    may_lack_payments: bool,
     statuses: &mut [Status],
 ) {
     let rows = recipients.iter().zip(histories.iter().copied()).zip(&mut *statuses);
@@ -38,7 +40,7 @@ pub async fn pay_recipients<C: WalletClient>(
     for rows in stages.into_values() {
         let mut payments = stream::iter(rows)
             .map(async |(row, status)| {
-                pay_recipient(batch, repeats, row, status, &limited_since).await
+                pay_recipient(batch, repeats, row, may_lack_payments, status, &limited_since).await
             })
             .buffer_unordered(options.parallel_count.into());
         while payments.next().await.is_some() {
@@ -52,7 +54,7 @@ pub async fn pay_recipients<C: WalletClient>(
         Status::Paid { .. } => false,
     };
     if statuses.iter().zip(histories).any(|(status, history)| is_doubtful(status, history))
-        && let Ok((current, _)) = find_statuses(client, &options.batch, recipients, &[], &[]).await
+        && let Ok((current, _)) = find_statuses(client, options, recipients, &[]).await
     {
         for ((status, history), current) in statuses.iter_mut().zip(histories).zip(current) {
             if is_doubtful(status, history) && !matches!(current, Status::Due { .. }) {
@@ -65,9 +67,10 @@ pub async fn pay_recipients<C: WalletClient>(
 /// Keeps `status` true at every await point, so that an interrupted run reports it.
 /// `limited_since` is the time since which the node has refused every request of the run at a limit.
 async fn pay_recipient<C: WalletClient>(
-    &Batch { client, options, report_event, .. }: &Batch<'_, C>,
+    batch @ &Batch { client, options, report_event, .. }: &Batch<'_, C>,
     repeats: &Repeats,
     (recipient, history): (&Recipient, HistoryState),
+    may_lack_payments: bool,
     status: &mut Status,
     limited_since: &Cell<Option<Instant>>,
 ) {
@@ -98,37 +101,25 @@ async fn pay_recipient<C: WalletClient>(
         limited_since.set(Some(start));
         start.elapsed() < options.timeout + RATE_LIMIT_INTERVAL
     };
+    let send_request = async || {
+        let mut request = request.clone();
+        if is_repeat || history == HistoryState::Complete && !may_lack_payments {
+            return send_payment(client, request, options.force).await.map(Status::from_payment);
+        }
+        let records = fetch_payee_records(client, &mut request, recipient.key).await?;
+        if let Some(message) = describe_lost_repeat(batch, repeats, recipient, &records).await? {
+            let failure = Some(BatchFailure { message, summary: Text::RepeatsLostPayment.into() });
+            return Ok(Status::Due { next_id: id, failure });
+        }
+        let legacy_ids = options.batch.iter_legacy_ids(recipient.key);
+        let payment = send_unverified_payment(client, request, &records, legacy_ids, options.force);
+        payment.await.map(Status::from_payment)
+    };
     loop {
-        let result = if is_repeat || history == HistoryState::Complete {
-            send_payment(client, request.clone(), options.force).await
-        } else {
-            let mut request = request.clone();
-            match fetch_payee_records(client, &mut request, recipient.key).await {
-                Ok(records) => {
-                    let cause = repeats.describe_lost_repeat(
-                        recipient,
-                        &records,
-                        &options.batch,
-                        &options.after,
-                    );
-                    if let Some(message) = cause {
-                        let failure = Some(BatchFailure {
-                            message,
-                            summary: Text::RepeatsLostPayment.into(),
-                        });
-                        *status = Status::Due { next_id: id, failure };
-                        return;
-                    }
-                    let legacy_ids = options.batch.iter_legacy_ids(recipient.key);
-                    send_unverified_payment(client, request, &records, legacy_ids).await
-                }
-                Err(error) => Err(error),
-            }
-        };
-        match result.map_err(|error| error.to_body()) {
-            Ok(payment) => {
+        match send_request().await.map_err(|error| error.to_body()) {
+            Ok(new_status) => {
                 limited_since.set(None);
-                *status = Status::from_payment(payment);
+                *status = new_status;
             }
             Err(error) if error.code == ErrorCode::LimitReached && may_wait_at_limit() => {
                 tokio::time::sleep(RETRY_DELAY).await;

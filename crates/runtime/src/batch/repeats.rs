@@ -1,151 +1,181 @@
 //! Tells a new round of payments from a rerun under a mistyped name.
 //!
 //! Both have the same file, so a new round names its predecessor with `--after`. A mistyped rerun
-//! still names the round before, which is no longer the newest.
+//! still names the round before, which is no longer the newest. A predecessor accounts for its own
+//! payments, and for those that are proven to have started before it.
 
+#[cfg(test)]
+mod sequence_tests;
+
+use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 
-use crate::model::PayeeRecord;
 use meshpay_protocol::limits::MAX_TIMEOUT;
 use meshpay_protocol::{NodeKey, PaymentId};
 
 use super::name::BatchName;
 use super::recipients::Recipient;
+use super::records::{EarlierPayment, RecordState};
+use crate::model::PayeeRecord;
 
-/// A payment of this wallet to a recipient of the file, outside the batch that runs.
-pub struct EarlierPayment<'a> {
-    pub id: PaymentId,
-    pub payee: NodeKey,
-    pub amount_cents: u64,
-    pub memo: &'a str,
-    /// Its position in the history. A running or planned payment follows all entries.
-    pub sequence: u64,
-    pub has_failed: bool,
+/// A saved, running or planned payment with the payee and the amount of a due row.
+struct EqualPayment {
+    latest_start: u64,
+    payee: NodeKey,
+    origin: BatchName,
+    /// The canonical slug of `origin`.
+    slug: String,
 }
 
-impl EarlierPayment<'_> {
-    /// Returns what `--after` calls the payment: the name of its batch, or else its id. A payment that was
-    /// recovered from its receipt has no memo, but its id shows whether one of `predecessors` made it.
-    fn get_origin(&self, predecessors: &[BatchName]) -> BatchName {
-        let name = self.memo.parse::<BatchName>().ok();
-        let name = name.and_then(|name| name.match_payment(self.payee, self.id, self.memo));
-        let mut candidates = predecessors.iter().filter(|_| self.memo.is_empty());
-        let name =
-            name.or_else(|| candidates.find(|it| it.covers_id(self.payee, self.id)).cloned());
-        name.unwrap_or_else(|| self.id.to_string().parse().expect("an id has letters or digits"))
-    }
-}
-
-/// The payments that equal a due row, and the start of each batch.
+/// What the wallet's records prove about the payments that a run could repeat.
 pub struct Repeats {
-    /// The sequence, the payee and the origin of each, newest first.
-    payments: Vec<(u64, NodeKey, BatchName)>,
-    /// The first sequence of each origin, by its canonical slug.
-    starts: HashMap<String, u64>,
-    /// The ids of the earlier payments with a memo. The sequence of any other may be that of its recovery.
-    known_ids: HashSet<PaymentId>,
+    /// Newest first.
+    payments: Vec<EqualPayment>,
+    /// The start of each origin with a record, by its canonical slug. `None` unless each of its payments has one.
+    starts: HashMap<String, Option<u64>>,
+    /// Only with lost history: for each batch, the payees of the due rows to which it has made an equal attempt.
+    /// That history may hide the batch's start, but the check of the attempt has accounted for what preceded it.
+    checked_payees: Option<HashMap<String, HashSet<NodeKey>>>,
+    /// The payments whose start this store has recorded, or that another run plans.
+    started_ids: HashSet<PaymentId>,
 }
 
 impl Repeats {
-    /// `due_cents` has the amount of each row that the run would pay.
-    pub fn find<'a>(
+    /// `due_cents` has the amount of each row that the run would pay. `earlier_payments` are all of the wallet's
+    /// outside the batch that runs.
+    pub fn find(
         due_cents: &HashMap<NodeKey, u64>,
-        earlier_payments: impl Iterator<Item = EarlierPayment<'a>>,
+        earlier_payments: &[EarlierPayment],
         predecessors: &[BatchName],
+        has_lost_history: bool,
     ) -> Self {
-        let (mut payments, mut starts) = (Vec::new(), HashMap::new());
-        let mut known_ids = HashSet::new();
-        for payment in earlier_payments {
-            known_ids
-                .extend((!payment.has_failed && !payment.memo.is_empty()).then_some(payment.id));
+        let mut repeats = Self {
+            payments: Vec::new(),
+            starts: HashMap::new(),
+            checked_payees: has_lost_history.then(HashMap::new),
+            started_ids: HashSet::new(),
+        };
+        for payment @ &EarlierPayment { id, payee, state, .. } in earlier_payments {
             let origin = payment.get_origin(predecessors);
-            let start = starts.entry(origin.to_canonical_slug()).or_insert(payment.sequence);
-            *start = payment.sequence.min(*start);
-            if !payment.has_failed && due_cents.get(&payment.payee) == Some(&payment.amount_cents) {
-                payments.push((payment.sequence, payment.payee, origin));
+            let slug = origin.to_canonical_slug();
+            let is_in_batch = slug != id.to_string();
+            if matches!(state, RecordState::Planned | RecordState::Started) {
+                repeats.started_ids.insert(id);
+            }
+            if state != RecordState::Planned {
+                let start = repeats.starts.entry(slug.clone()).or_insert(payment.start_sequence);
+                *start = payment.start_sequence.min(*start);
+            }
+            if due_cents.get(&payee) != Some(&payment.amount_cents) {
+                continue;
+            }
+            if is_in_batch && let Some(payees) = &mut repeats.checked_payees {
+                payees.entry(slug.clone()).or_default().insert(payee);
+            }
+            if state != RecordState::Failed {
+                let latest_start = payment.get_latest_start();
+                repeats.payments.push(EqualPayment { latest_start, payee, origin, slug });
             }
         }
-        payments.sort_by_key(|(sequence, ..)| std::cmp::Reverse(*sequence));
-        Self { payments, starts, known_ids }
+        repeats.payments.sort_by_key(|payment| Reverse(payment.latest_start));
+        repeats
     }
 
-    /// Returns why `batch` must not pay `recipient`, if its `records` have an equal payment that the wallet has
-    /// lost and `predecessors` do not account for. A predecessor accounts for its own payments, and for those
-    /// whose deadline precedes the earliest possible start of its first attempt. A retry can be later than the
-    /// next batch. A payment that the recipient still settles may have any amount.
-    pub fn describe_lost_repeat(
+    /// Whether the wallet had the payment `id`, or planned it, when the run read its records.
+    pub fn has_started_payment(&self, id: PaymentId) -> bool {
+        self.started_ids.contains(&id)
+    }
+
+    /// Returns those of `recipient`'s `records` that `batch` may repeat and that only the recipient can date, the
+    /// latest deadline first. A lost payment of another amount counts if a spelling variant of `batch` made it.
+    ///
+    /// A predecessor accounts for its own payments, and for those whose deadline precedes the earliest
+    /// possible start of its first attempt. A retry can be later than the next batch.
+    pub fn list_unconfirmed_records<'r>(
         &self,
         recipient: &Recipient,
-        records: &[PayeeRecord],
+        records: &'r [PayeeRecord],
         batch: &BatchName,
         predecessors: &[BatchName],
-    ) -> Option<String> {
+    ) -> Vec<&'r PayeeRecord> {
         let is_named = |record: &PayeeRecord| {
             predecessors.iter().any(|name| name.covers_id(recipient.key, record.id))
         };
+        let is_lost = |record: &PayeeRecord| !self.started_ids.contains(&record.id);
+        // The request then only recovers the row's receipt.
+        if records.iter().any(|it| is_lost(it) && batch.covers_id(recipient.key, it.id)) {
+            return Vec::new();
+        }
+        let has_lost_start = records.iter().any(|record| is_lost(record) && is_named(record));
         let is_first_attempt = |record: &&PayeeRecord| {
             predecessors.iter().any(|name| name.is_first_id(recipient.key, record.id))
         };
         let deadlines = records.iter().filter(is_first_attempt).filter_map(|it| it.deadline);
         let start = deadlines.max().map(|deadline| deadline.saturating_sub(MAX_TIMEOUT.as_secs()));
-        let unconfirmed = records.iter().filter(|record| {
-            record.amount_cents.is_none_or(|cents| cents == recipient.amount_cents)
-                && record.deadline.is_none_or(|deadline| Some(deadline) >= start)
-                && !self.known_ids.contains(&record.id)
-                && !is_named(record)
-        });
-        let newest_id = unconfirmed.max_by_key(|record| record.deadline)?.id;
-        // The request then only recovers the row's receipt.
-        let is_paid = records.iter().any(|record| batch.covers_id(recipient.key, record.id));
-        (!is_paid).then(|| {
-            format!(
-                "the recipient got the same amount with payment {newest_id}, which this wallet has lost. If \
-                 --batch is mistyped, correct it. To pay once more, add --after with that payment's batch or id"
-            )
-        })
+        let variants =
+            if records.iter().any(is_lost) { batch.list_boundary_variants() } else { Vec::new() };
+        let variant_series = HashSet::<_>::from_iter(
+            variants.iter().map(|name| name.derive_ids(recipient.key, 0)[0].to_retry(0)),
+        );
+        let mut unconfirmed = Vec::from_iter(records.iter().filter(|record| {
+            // With `has_lost_start`, the store has ordered its payments by a start that was not the first.
+            let may_be_equal = (is_lost(record) || has_lost_start)
+                && record.amount_cents.is_none_or(|cents| cents == recipient.amount_cents)
+                && record.deadline.is_none_or(|deadline| Some(deadline) >= start);
+            let is_variant = is_lost(record) && variant_series.contains(&record.id.to_retry(0));
+            (may_be_equal || is_variant) && !is_named(record)
+        }));
+        unconfirmed.sort_by_key(|record| Reverse(record.deadline.unwrap_or(u64::MAX)));
+        unconfirmed
     }
 
-    /// Iterates over the payees of the equal payments that follow the history entry `sequence`.
-    pub fn iter_later_payees(&self, sequence: u64) -> impl Iterator<Item = NodeKey> {
-        self.payments.iter().take_while(move |it| it.0 > sequence).map(|(_, payee, _)| *payee)
+    /// Whether the predecessor with the canonical `slug` accounts for `payment`.
+    fn accounts_for(&self, slug: &str, payment: &EqualPayment) -> bool {
+        let has_checked = |payees: &HashMap<_, HashSet<_>>| {
+            payees.get(slug).is_some_and(|payees| payees.contains(&payment.payee))
+        };
+        payment.slug == slug
+            || self.starts.get(slug).is_some_and(|start| Some(payment.latest_start) < *start)
+                && self.checked_payees.as_ref().is_none_or(has_checked)
     }
 
-    /// Returns the payee and the origin of each equal payment that `predecessors` do not account for,
-    /// newest first. A predecessor accounts for its own payments, and for all that precede its first.
-    fn list_unconfirmed(&self, predecessors: &[BatchName]) -> Vec<(NodeKey, &BatchName)> {
-        let slugs = Vec::from_iter(predecessors.iter().map(BatchName::to_canonical_slug));
-        let start = slugs.iter().filter_map(|slug| self.starts.get(slug)).max();
-        let later = self.payments.iter().filter(|(sequence, ..)| Some(sequence) >= start);
-        later
-            .map(|(_, payee, origin)| (*payee, origin))
-            .filter(|(_, origin)| !slugs.contains(&origin.to_canonical_slug()))
-            .collect()
+    /// Returns the first of `predecessors` without a record. If that batch started later, it would account for
+    /// this run's payments, and the same command would pay them again under a mistyped name.
+    pub fn find_unknown_predecessor<'p>(
+        &self,
+        predecessors: &'p [BatchName],
+    ) -> Option<&'p BatchName> {
+        predecessors.iter().find(|name| !self.starts.contains_key(&name.to_canonical_slug()))
     }
 
     /// Returns why the run must not start, unless `predecessors` account for every equal payment.
     pub fn describe_refusal(&self, predecessors: &[BatchName]) -> Option<String> {
-        let unconfirmed = self.list_unconfirmed(predecessors);
-        let newest = unconfirmed.first()?.1.to_string();
-        let mut required = Vec::new();
-        while let Some(&(_, origin)) = self.list_unconfirmed(&required).first() {
-            required.push(origin.clone());
+        let slugs = Vec::from_iter(predecessors.iter().map(BatchName::to_canonical_slug));
+        let is_unconfirmed =
+            |payment: &&EqualPayment| !slugs.iter().any(|slug| self.accounts_for(slug, payment));
+        let unconfirmed = Vec::from_iter(self.payments.iter().filter(is_unconfirmed));
+        let newest = &unconfirmed.first()?.origin;
+        let mut required = Vec::<&EqualPayment>::new();
+        for payment in &self.payments {
+            if !required.iter().any(|named| self.accounts_for(&named.slug, payment)) {
+                required.push(payment);
+            }
         }
-        let options =
-            String::from_iter(required.iter().map(|it| format!(" --after {:?}", it.to_string())));
-        let (source, first_remedy) = match newest.parse::<PaymentId>() {
-            Ok(_) => (
-                format!("the single payment {newest}"),
-                "If that settled the row, remove it".into(),
-            ),
+        let options = required.iter().map(|it| format!(" --after {}", it.origin.to_quoted()));
+        let (source, first_remedy) = match newest.to_string().parse::<PaymentId>() {
+            Ok(id) => {
+                (format!("the single payment {id}"), "If that settled the row, remove it".into())
+            }
             Err(_) => (
-                format!("the batch {newest:?}"),
-                format!("To continue that batch, pass --batch {newest:?}"),
+                format!("the batch {}", newest.to_quoted()),
+                format!("To continue that batch, pass --batch {}", newest.to_quoted()),
             ),
         };
         Some(format!(
             "{} of the recipients already got the same amount, last from {source}. {first_remedy}. \
-             To pay them once more, pass{options}",
-            unconfirmed.iter().map(|(payee, _)| payee).collect::<HashSet<_>>().len()
+             To pay them once more, pass{}",
+            unconfirmed.iter().map(|payment| payment.payee).collect::<HashSet<_>>().len(),
+            String::from_iter(options)
         ))
     }
 }
@@ -160,11 +190,20 @@ mod tests {
             let payee = NodeKey([recipient; 32]);
             let name = memo.to_lowercase().parse::<BatchName>().unwrap();
             let id = name.derive_ids(payee, 0)[0];
-            EarlierPayment { id, payee, amount_cents: 5, memo, sequence, has_failed: false }
+            EarlierPayment {
+                id,
+                payee,
+                amount_cents: 5,
+                memo: memo.into(),
+                state: RecordState::Started,
+                start_sequence: Some(sequence),
+                end_sequence: Some(sequence),
+            }
         });
         let due_cents = HashMap::from([1, 2].map(|recipient| (NodeKey([recipient; 32]), 5)));
         let predecessors = Vec::from_iter(predecessors.iter().map(|it| it.parse().unwrap()));
-        Repeats::find(&due_cents, payments, &predecessors).describe_refusal(&predecessors)
+        Repeats::find(&due_cents, &Vec::from_iter(payments), &predecessors, false)
+            .describe_refusal(&predecessors)
     }
 
     #[test]
@@ -192,7 +231,7 @@ mod tests {
         let (key, names) = (NodeKey([1; 32]), ["week 1", "week 2", "weak 2"]);
         let [first, second, mistyped] = names.map(|name| name.parse::<BatchName>().unwrap());
         let recipient = Recipient { name: "".into(), address: "".into(), key, amount_cents: 5 };
-        let repeats = Repeats::find(&HashMap::new(), std::iter::empty(), &[]);
+        let repeats = Repeats::find(&HashMap::new(), &[], &[], true);
         for (failure_count, is_refused) in [(0, false), (1, true)] {
             let ids = [second.derive_ids(key, 0)[0], first.derive_ids(key, failure_count)[0]];
             let records = [(ids[0], 10), (ids[1], 12)].map(|(id, day)| PayeeRecord {
@@ -201,9 +240,9 @@ mod tests {
                 deadline: Some(day * 86_400),
             });
             let predecessors = std::slice::from_ref(&first);
-            let refusal =
-                repeats.describe_lost_repeat(&recipient, &records, &mistyped, predecessors);
-            assert_eq!(refusal.is_some(), is_refused, "after {failure_count} failures");
+            let unconfirmed =
+                repeats.list_unconfirmed_records(&recipient, &records, &mistyped, predecessors);
+            assert_eq!(!unconfirmed.is_empty(), is_refused, "after {failure_count} failures");
         }
     }
 

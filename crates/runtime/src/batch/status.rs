@@ -9,11 +9,11 @@ use crate::model::{
 };
 use meshpay_protocol::{NodeKey, PaymentId};
 
-use super::BatchError;
 use super::name::BatchName;
 use super::recipients::Recipient;
-use super::repeats::{EarlierPayment, Repeats};
+use super::records::{EarlierPayment, RecordState, list_later_payees};
 use super::runs::PlannedPayment;
+use super::{BatchError, BatchOptions};
 use crate::client::{WalletClient, for_each_entry, wait_for_verification};
 
 /// Where one recipient of a batch stands.
@@ -83,25 +83,34 @@ impl Status {
     }
 }
 
-/// Returns the final payments of this node to each of `recipients`, and adds the payee and the name
-/// of every saved payment with the ids of `batch` to `names`.
+/// Returns the entries of this node's final payments to each of `recipients`, and adds those to any payee to
+/// `payments`: a batch may have started with recipients that the list lacks.
 async fn collect_entries<C: WalletClient>(
     client: &C,
-    batch: &BatchName,
     recipients: &[Recipient],
-    names: &mut Vec<(NodeKey, BatchName)>,
+    payments: &mut Vec<EarlierPayment>,
 ) -> Result<HashMap<NodeKey, Vec<HistoryEntry>>, C::Error> {
     let mut entries: HashMap<_, _> = recipients.iter().map(|it| (it.key, Vec::new())).collect();
     for_each_entry(client, |entry| {
-        let (Some(key), Some(id)) = (entry.counterparty_key, parse_payment_id(&entry)) else {
+        let (Some(payee), Some(id)) = (entry.counterparty_key, parse_payment_id(&entry)) else {
             return;
         };
-        if entry.kind == HistoryKind::Sent {
-            names.extend(batch.match_payment(key, id, &entry.memo).map(|name| (key, name)));
-        }
-        if matches!(entry.kind, HistoryKind::Sent | HistoryKind::Failed)
-            && let Some(list) = entries.get_mut(&key)
-        {
+        let state = match (entry.kind, entry.fee_cents) {
+            (HistoryKind::Sent, Some(_)) => RecordState::Started,
+            (HistoryKind::Sent, None) => RecordState::Recovered,
+            (HistoryKind::Failed, _) => RecordState::Failed,
+            _ => return,
+        };
+        payments.push(EarlierPayment {
+            id,
+            payee,
+            amount_cents: entry.amount_cents,
+            memo: entry.memo.clone(),
+            state,
+            start_sequence: entry.start_sequence,
+            end_sequence: Some(entry.sequence),
+        });
+        if let Some(list) = entries.get_mut(&payee) {
             list.push(entry);
         }
     })
@@ -113,22 +122,54 @@ fn parse_payment_id(entry: &HistoryEntry) -> Option<PaymentId> {
     entry.id.as_ref()?.parse().ok()
 }
 
-/// Fails if `batch` would count the payments of another batch as its own. `names` are those of the
-/// payments with its ids. Earlier releases let two such batches start; each can still finish alone.
+/// Fails if `batch` would count the payments of another batch as its own. `own_payments` are those
+/// with its ids. Earlier releases let two such batches start; each can still finish alone.
 fn check_name<E>(
     batch: &BatchName,
-    names: &[(NodeKey, BatchName)],
+    own_payments: &[EarlierPayment],
     is_recipient: impl Fn(&NodeKey) -> bool,
 ) -> Result<(), BatchError<E>> {
+    let started = own_payments.iter().filter(|it| it.has_moved_money());
+    let names = Vec::from_iter(started.filter_map(|it| Some((it.payee, it.memo.parse().ok()?))));
     let is_new = names.iter().all(|(_, name)| batch.differs_in_symbols(name));
     for (_, name) in names.iter().filter(|(key, _)| is_new || is_recipient(key)) {
         if batch.differs_in_symbols(name) {
             let message = format!(
-                "nothing was paid: --batch {:?} differs from the earlier batch {:?} only in symbols, so \
+                "nothing was paid: --batch {} differs from the earlier batch {} only in symbols, so \
              both have the same payment ids. To continue that batch, pass its name; for a new one, \
              change a letter or a digit",
-                batch.to_string(),
-                name.to_string()
+                batch.to_quoted(),
+                name.to_quoted()
+            );
+            return Err(BatchError::refuse(Text::ErrorBatchName, message));
+        }
+    }
+    Ok(())
+}
+
+/// Fails if the new `batch` differs from an earlier one only in where its words end, unless `predecessors` name
+/// that one. Their ids differ, and must: "1/11" and "11/1" may be two batches.
+fn check_separators<E>(
+    batch: &BatchName,
+    other_payments: &[EarlierPayment],
+    predecessors: &[BatchName],
+) -> Result<(), BatchError<E>> {
+    let compact_slug = batch.to_compact_slug();
+    let mut is_similar_by_memo = HashMap::new();
+    for payment in other_payments.iter().filter(|it| it.state != RecordState::Failed) {
+        let is_similar = *is_similar_by_memo.entry(&payment.memo).or_insert_with(|| {
+            payment.memo.parse::<BatchName>().is_ok_and(|name| {
+                name.to_compact_slug() == compact_slug
+                    && predecessors
+                        .iter()
+                        .all(|it| it.to_canonical_slug() != name.to_canonical_slug())
+            })
+        });
+        if is_similar && let Some(name) = payment.find_batch() {
+            let (batch, name) = (batch.to_quoted(), name.to_quoted());
+            let message = format!(
+                "nothing was paid: --batch {batch} differs from the earlier batch {name} only in spacing or \
+                 punctuation. To continue that batch, pass --batch {name}; if this is a new one, add --after {name}"
             );
             return Err(BatchError::refuse(Text::ErrorBatchName, message));
         }
@@ -183,24 +224,29 @@ fn find_status(
     }
 }
 
-/// Returns the status of each recipient, and the equal payments to those that are due, `planned` included.
+/// Returns the status of each recipient, and the wallet's other payments, `planned` included.
 pub async fn find_statuses<C: WalletClient>(
     client: &C,
-    batch: &BatchName,
+    BatchOptions { batch, after: predecessors, .. }: &BatchOptions,
     recipients: &[Recipient],
     planned: &[PlannedPayment],
-    predecessors: &[BatchName],
-) -> Result<(Vec<Status>, Repeats), BatchError<C::Error>> {
+) -> Result<(Vec<Status>, Vec<EarlierPayment>), BatchError<C::Error>> {
     // Read first, so that a payment that ends meanwhile is in the history.
     let payments = client.list_active_payments().await.map_err(BatchError::Call)?;
     let active_payments = payments.iter().map(|it| (it.id, it.amount_cents)).collect();
-    let mut names = Vec::from_iter(payments.iter().filter_map(|payment| {
-        let name = batch.match_payment(payment.payee_key, payment.id, &payment.memo)?;
-        Some((payment.payee_key, name))
-    }));
-    let entries =
-        collect_entries(client, batch, recipients, &mut names).await.map_err(BatchError::Call)?;
-    check_name(batch, &names, |key| entries.contains_key(key))?;
+    let mut earlier_payments = Vec::from_iter(
+        (payments.iter().map(EarlierPayment::from)).chain(planned.iter().map(EarlierPayment::from)),
+    );
+    let entries = collect_entries(client, recipients, &mut earlier_payments).await;
+    let entries = entries.map_err(BatchError::Call)?;
+    // The batch's own running payment may fail before the history is read, and is then no duplicate.
+    let (own, others): (Vec<_>, Vec<_>) = earlier_payments.into_iter().partition(|payment| {
+        batch.match_payment(payment.payee, payment.id, &payment.memo).is_some()
+    });
+    check_name(batch, &own, |key| entries.contains_key(key))?;
+    if !own.iter().any(EarlierPayment::has_moved_money) {
+        check_separators(batch, &others, predecessors)?;
+    }
     let memos = entries.values().flatten().map(|entry| &entry.memo);
     let spellings = batch.list_spellings(memos.chain(payments.iter().map(|it| &it.memo)));
     let find_furthest_status = |Recipient { key, .. }: &Recipient| {
@@ -214,46 +260,12 @@ pub async fn find_statuses<C: WalletClient>(
         furthest.expect("a name has its canonical spelling")
     };
     let mut statuses = Vec::from_iter(recipients.iter().map(find_furthest_status));
-    let due = recipients.iter().zip(&statuses).filter(|(_, it)| matches!(it, Status::Due { .. }));
-    let due_cents = due.map(|(recipient, _)| (recipient.key, recipient.amount_cents)).collect();
-    let finished = entries.values().flatten().filter_map(|entry| {
-        Some(EarlierPayment {
-            id: parse_payment_id(entry)?,
-            payee: entry.counterparty_key?,
-            amount_cents: entry.amount_cents,
-            memo: &entry.memo,
-            sequence: entry.sequence,
-            has_failed: entry.kind == HistoryKind::Failed,
-        })
-    });
-    let running = (payments.iter().map(|it| (it.id, it.payee_key, it.amount_cents, &it.memo)))
-        .chain(planned.iter().map(|it| (it.id, it.payee, it.amount_cents, &it.memo)))
-        .map(|(id, payee, amount_cents, memo)| EarlierPayment {
-            id,
-            payee,
-            amount_cents,
-            memo,
-            sequence: u64::MAX,
-            has_failed: false,
-        });
-    // The batch's own running payment may fail before the history is read, and is then no duplicate.
-    let (own, others): (Vec<_>, Vec<_>) = (finished.chain(running)).partition(|payment| {
-        batch.match_payment(payment.payee, payment.id, payment.memo).is_some()
-    });
-    let repeats = Repeats::find(&due_cents, others.into_iter(), predecessors);
-    if let Some(start) = own.iter().map(|payment| payment.sequence).min() {
-        skip_first_ids(
-            batch,
-            recipients,
-            &mut statuses,
-            repeats.iter_later_payees(start).collect(),
-        );
-    }
-    Ok((statuses, repeats))
+    skip_first_ids(batch, recipients, &mut statuses, list_later_payees(&own, &others));
+    Ok((statuses, others))
 }
 
-/// Makes the first payment to each of `payees` a retry, because another batch has paid them since `batch` started.
-/// After a disk loss, a first id then shows that no equal payment lies between its batch's start and itself.
+/// Makes the first payment to each of `payees` a retry, because the wallet has paid them since `batch` started.
+/// After a disk loss, a first id then shows that no other payment lies between its batch's start and itself.
 fn skip_first_ids(
     batch: &BatchName,
     recipients: &[Recipient],

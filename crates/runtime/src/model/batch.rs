@@ -11,7 +11,8 @@ use super::{ErrorBody, Failure, Message};
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 #[serde(deny_unknown_fields)]
 pub struct BatchRequest {
-    /// Names this round of payments, such as "January water". Letter case, spacing and punctuation do not count.
+    /// Names this round of payments, such as "January water". Letter case and the kind of space or punctuation
+    /// between words do not count.
     pub batch: String,
     /// 1 to 10,000 rows, each for another wallet.
     pub recipients: Vec<BatchRecipient>,

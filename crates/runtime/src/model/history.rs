@@ -77,6 +77,9 @@ pub enum HistoryKind {
 pub struct HistoryEntry {
     /// Counts the entries of this node's store from 0.
     pub sequence: u64,
+    /// That of a sent or failed payment, whose entry is written when it ends.
+    #[serde(default)]
+    pub start_sequence: Option<u64>,
     pub time: u64,
     pub kind: HistoryKind,
     /// The change of the balance, fee included.
@@ -114,6 +117,7 @@ impl From<protocol::HistoryEntry> for HistoryEntry {
             let (counterparty_key, id) = party.unzip();
             Self {
                 sequence: source.sequence,
+                start_sequence: None,
                 time: source.time.0,
                 kind,
                 change_cents: 0,
@@ -141,12 +145,20 @@ impl From<protocol::HistoryEntry> for HistoryEntry {
                 create_entry(HistoryKind::Payout, payout, party)
             }
             Activity::Sent(payment) => {
-                let Payment { id, payee_key, fee_cents, memo, receipt, failure, .. } =
-                    (&*payment).into();
+                let Payment {
+                    id,
+                    payee_key,
+                    fee_cents,
+                    memo,
+                    receipt,
+                    failure,
+                    start_sequence,
+                    ..
+                } = (&*payment).into();
                 let kind = if failure.is_some() { HistoryKind::Failed } else { HistoryKind::Sent };
                 let entry =
                     create_entry(kind, payment.order.amount, Some((payee_key, id.to_string())));
-                Self { fee_cents, memo, receipt, failure, ..entry }
+                Self { start_sequence, fee_cents, memo, receipt, failure, ..entry }
             }
             Activity::Received { receipt, memo } => {
                 let terms = &receipt.terms;

@@ -187,6 +187,10 @@ pub struct Payment {
     pub fee_cents: Option<u64>,
     pub memo: String,
     pub created_at: u64,
+    /// The `sequence` of the first history entry after its start. Null if it was recovered from its receipt, or
+    /// made by release 0.5 or earlier.
+    #[serde(default)]
+    pub start_sequence: Option<u64>,
     pub deadline: u64,
     /// The short addresses from the first hop to the payee. Empty while `fee_cents` is null.
     #[schema(value_type = Vec<String>)]
@@ -280,6 +284,9 @@ impl From<&protocol::Payment> for Payment {
             fee_cents: path.map(|path| path.fee.0),
             memo: payment.order.memo.clone(),
             created_at: payment.created_at.0,
+            // The request that created the record only fetched the receipt of a lost payment.
+            start_sequence: (payment.start_sequence)
+                .filter(|_| !matches!(payment.status, Source::Saved { path: None, .. })),
             deadline: payment.deadline.0,
             path: path.map(|path| path.nodes.clone()).unwrap_or_default(),
             reservation_id: path.and_then(|path| path.reservation),

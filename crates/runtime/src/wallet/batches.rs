@@ -4,10 +4,11 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::fmt::Display;
 use std::ops::RangeInclusive;
+use std::task::Poll;
 use std::time::Duration;
 
 use meshpay_protocol::limits::MAX_TIMEOUT;
-use meshpay_protocol::{Amount, NodeKey};
+use meshpay_protocol::{Amount, NodeKey, PaymentId};
 use tokio::sync::oneshot;
 
 use super::{Answer, Wallet};
@@ -27,6 +28,16 @@ impl Wallet {
     /// An error other than `interrupted` means that this call has paid nothing. Send the same request
     /// again for the rest. Dropping the future starts no further payment, and cancels none.
     pub async fn pay_batch(&self, request: BatchRequest) -> Answer<BatchResult> {
+        self.pay_batch_until(request, || false).await
+    }
+
+    /// As [`pay_batch`](Self::pay_batch), but the run ends with `interrupted` once `is_cancelled` returns true.
+    /// It is called before each step of the run, so also after a pause of the process.
+    pub async fn pay_batch_until(
+        &self,
+        request: BatchRequest,
+        is_cancelled: impl Fn() -> bool + Send + 'static,
+    ) -> Answer<BatchResult> {
         let options = parse_options(&request)?;
         let permit = self.batch_slots.clone().try_acquire_owned().map_err(|_| {
             let message = format!(
@@ -40,9 +51,15 @@ impl Wallet {
             let executor = tokio::runtime::Builder::new_current_thread().enable_time().build();
             let result = match executor {
                 Ok(executor) => executor.block_on(async {
+                    // It needs no waker: a run that nothing wakes starts no payment.
+                    let cancellation = std::future::poll_fn(|_| match is_cancelled() {
+                        true => Poll::Ready(()),
+                        false => Poll::Pending,
+                    });
                     tokio::select! {
                         biased;
                         () = sender.closed() => None,
+                        () = cancellation => None,
                         result = wallet.run_batch(&options, &request) => Some(result),
                     }
                 }),
@@ -200,6 +217,10 @@ impl WalletClient for Wallet {
 
     async fn list_active_payments(&self) -> Answer<Vec<Payment>> {
         Wallet::list_active_payments(self).await
+    }
+
+    async fn get_payment(&self, id: PaymentId) -> Answer<Payment> {
+        Wallet::get_payment(self, id, WaitQuery { wait: None, timeout_ms: None }).await
     }
 
     async fn list_history(&self, before: Option<u64>, limit: usize) -> Answer<HistoryPage> {

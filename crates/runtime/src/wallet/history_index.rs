@@ -11,6 +11,7 @@ use meshpay_protocol::{
 };
 use tokio::sync::MutexGuard;
 
+use super::refunds::is_refund_memo;
 use super::{Answer, Wallet, call_node};
 use crate::model::{HistoryEntry, HistoryQuery, TakingsInterval, derive_payment_ids};
 
@@ -97,9 +98,9 @@ impl HistoryIndex {
         payments.filter(move |payment| times.contains(&payment.time))
     }
 
-    /// The sum of the payments in `times` that are refunds only by their tokens.
+    /// The sum of the received payments in `times` that are refunds only by their tokens.
     pub fn sum_unlinked_refunds(&self, times: Range<u64>) -> u64 {
-        let refunds = self.iter_payments(times).filter(|it| it.is_refund);
+        let refunds = self.iter_payments(times).filter(|it| it.is_refund && it.is_received);
         refunds
             .filter(|it| !self.refund_of.contains_key(&it.sequence))
             .map(|it| it.amount_cents)
@@ -177,7 +178,11 @@ impl HistoryIndex {
         let has_token = matches!(&activity, Activity::Received { memo, .. }
             if terms.invoice_id.is_none() && memo == Activity::REFUND_MEMO);
         let is_first_with_token = has_token && self.spend_refund_token(terms);
-        let is_refund = self.match_refund(sequence, terms) || is_first_with_token;
+        // The store may have lost the sale, which the id of its refund does not reveal.
+        let has_refund_memo = matches!(&activity, Activity::Sent(payment)
+            if terms.invoice_id.is_none() && is_refund_memo(&payment.order.memo));
+        let is_refund =
+            self.match_refund(sequence, terms) || is_first_with_token || has_refund_memo;
         let (time, amount_cents) = (time.0, terms.amount.0);
         let payments = &mut self.intervals.get_mut(&start).expect("inserted above").payments;
         payments.push(IndexedPayment {

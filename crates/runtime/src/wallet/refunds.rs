@@ -15,6 +15,16 @@ use crate::model::{
 
 const NO_ANSWER_TEXT: &str = "The payer has not answered, and must be in reach for a refund.";
 const HISTORY_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The memo of a prepared refund is this and the first digits of the sale's id.
+const MEMO_PREFIX: &str = "Refund of payment ";
+const MEMO_DIGIT_COUNT: usize = 8;
+
+/// Whether `memo` is that of a prepared refund.
+pub(super) fn is_refund_memo(memo: &str) -> bool {
+    memo.strip_prefix(MEMO_PREFIX).is_some_and(|digits| {
+        digits.len() == MEMO_DIGIT_COUNT && digits.bytes().all(|it| it.is_ascii_hexdigit())
+    })
+}
 
 impl Wallet {
     /// Returns whether the node has a record of every payment that it has made to `payee`.
@@ -55,12 +65,9 @@ impl Wallet {
         .await
     }
 
-    /// Warns of an active or recent payment that may return the sale with `terms` and the entry `sale`.
-    async fn describe_repayment(
-        &self,
-        terms: &Terms,
-        sale: Option<&HistoryEntry>,
-    ) -> Answer<Option<Text>> {
+    /// Warns of an active or recent payment that may return the sale with `terms`. An entry before the sale's
+    /// counts too: a sale is recorded when its payer's signature arrives, or when its receipt is recovered.
+    async fn describe_repayment(&self, terms: &Terms) -> Answer<Option<Text>> {
         // Read first, so that a payment that ends meanwhile is in the history.
         for payment in self.list_active_payments().await? {
             if (payment.payee_key, payment.amount_cents) == (terms.payer, terms.amount.0)
@@ -77,7 +84,6 @@ impl Wallet {
             (it.kind, it.counterparty_key) == (HistoryKind::Sent, Some(terms.payer))
                 && it.amount_cents == terms.amount.0
                 && it.refund_of.or(it.refunded_by).is_none()
-                && sale.is_none_or(|sale| sale.sequence < it.sequence)
         });
         Ok(entry.await?.map(|entry| Text::RepaymentRecent {
             payment_id: entry.id.unwrap_or_default().to_string(),
@@ -210,7 +216,7 @@ impl Wallet {
         };
         let mut warnings = Vec::new();
         if payment.is_none() {
-            warnings.extend(self.describe_repayment(&receipt.terms, sale.as_ref()).await?);
+            warnings.extend(self.describe_repayment(&receipt.terms).await?);
         }
         warnings.extend(warning);
         let coded_warnings = Vec::from_iter(warnings.into_iter().map(Message::from));
@@ -234,7 +240,7 @@ impl Wallet {
         let contact =
             Contact { key, kind: NodeKind::Phone, locator: Vec::new(), hints: Vec::new() };
         let (amount_cents, memo) =
-            (receipt.terms.amount.0, format!("Refund of payment {subject:.8}"));
+            (receipt.terms.amount.0, format!("{MEMO_PREFIX}{subject:.MEMO_DIGIT_COUNT$}"));
         Ok(Refund {
             id,
             target: contact.to_string(),

@@ -89,7 +89,7 @@ impl Payer {
                     (scope.now.wall.min(deadline), PaymentStatus::Recovering);
                 self.insert_payment(
                     scope,
-                    Payment { order, created_at, deadline, status },
+                    Payment { order, created_at, deadline, status, start_sequence: None },
                     scope.now.monotonic,
                 );
             }

@@ -1,0 +1,27 @@
+# A predecessor that ended late let a mistyped batch pay again
+
+**Found by** a tester of the clients.
+
+**Symptom.** `Week 2 --after ID` paid while the single payment `ID` waited for a phone that was off. `Weak 2 --after ID` then paid everyone again, with exit code 0.
+After a lost store, `Weak 2 --after "Week 1"` did the same once a rerun of week 1 had recovered its receipts.
+
+**Cause.** A predecessor accounted for every payment before its first history entry. That entry is written when a payment ends or is recovered, and a running payment counted as the newest.
+The start was also read only from the payments to the file's recipients.
+
+**Fix.** Each payment stores the length of the history at its creation, `start_sequence`. A predecessor accounts only for the payments that are proven to have started before it:
+
+- Its start is the lowest `start_sequence` of its payments to anybody. It has none if one of them was recovered, or stored by 0.5 or earlier, and then accounts only for itself.
+- Lost history may hide an earlier start. There a batch accounts for a recipient's older payments only if it has made an equal attempt to that recipient, whose check needed the user's `--after` for them.
+- `--after` with a name that has no record is refused, unless the run is forced and the wallet may lack it. That batch could start later, and would then account for this run.
+
+`refund` compared a repayment with its sale by the same order, although a sale too can be recorded late. It now warns of an equal payment within 24 hours on either side of the sale.
+
+**Rejected.** `created_at` has whole seconds, and comes from a clock that may be unset. Naming every equal batch needs 51 options in week 52.
+A file with each run's `--after` can be lost or restored apart from the store. Requiring the equal attempt always would refuse every list whose members change.
+
+**Cost.** Up to 9 bytes in each of a payment's two records. The first batch after the upgrade names each earlier equal batch. After a loss, a recipient who skipped the predecessor needs one more `--after`.
+
+**What remains.** After a loss, a user can run week 1 anew with `--after "Week 2"` for a recipient whom it never paid. Week 1 is then the newest batch by every record and by the user's word, and `Weak 2 --after "Week 1"` pays that recipient.
+Those records equal the ones of weeks 2, 3 and 4 under other names.
+
+**Tests.** `no_command_pays_a_recipient_again_under_a_mistyped_name` runs random sequences of slow, failed, recovered and lost payments. The directed tests are in `tests/wallet/cli/agency/predecessors.rs`.
