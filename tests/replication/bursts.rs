@@ -5,13 +5,14 @@ use std::net::TcpStream;
 use std::process::Command;
 
 use futures_util::future::join_all;
+use meshpay_ledger::Client;
 use meshpay_ledger::wire::{Deposit, DepositId};
 use meshpay_protocol::ledger::{Signed, SyncNonce, SyncRequest};
 use meshpay_protocol::{Amount, Identity};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::cluster::Cluster;
-use crate::process::{Exit, assert_contains};
+use crate::process::{Process, assert_contains};
 use crate::workload::call_until_decided;
 
 /// Runs `command` with `limit` as the soft and the hard limit of open files.
@@ -37,7 +38,9 @@ fn run_burst(limits: [usize; 3], wallet_count: usize) {
     }
     cluster.wait_until_healthy();
     let wallets = (0..wallet_count).map(|index| {
-        let (client, operator) = (cluster.create_client(index % 3), cluster.operator.clone());
+        // A failover would multiply the descriptors of this process, which the other tests share.
+        let (client, operator) =
+            (Client::new(cluster.get_address(index % 3)), cluster.operator.clone());
         cluster.runtime.spawn(async move {
             let holder = &Identity::from_seed(&rand::random());
             let deposit =
@@ -90,6 +93,7 @@ fn idle_connections_to_the_metrics_neither_stop_a_replica_nor_last() {
 #[test]
 fn replica_names_a_limit_of_open_files_that_is_too_low() {
     let cluster = Cluster::start_single();
-    let mut command = limit_open_files(&cluster.create_join_command(1), 100);
-    Exit::run(&mut command).expect_error(1, "(ulimit -n) is 100, and a replica needs 256");
+    let mut process = Process::spawn(limit_open_files(&cluster.create_join_command(1), 100));
+    process.wait_for_log("(ulimit -n) is 100, and a replica needs 256");
+    assert_eq!(process.wait_for_exit(), Some(1));
 }

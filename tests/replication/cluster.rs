@@ -210,20 +210,16 @@ impl Cluster {
         self.runtime.block_on(call_until_decided(|| client.audit(&self.operator))).unwrap()
     }
 
-    /// Kills each of the first three replicas in turn, from the leader on, and expects a commit without it. It
-    /// returns early, with `false`, if `status` does not exit with 0 at the start.
-    pub fn check_status_promise(&mut self, restart: impl Fn(&mut Self, usize)) -> bool {
-        if self.run_command(&["status"]).code != Some(0) {
-            return false;
-        }
-        let start_index = self.find_leader().unwrap_or(0);
+    /// Waits until `status` exits with 0, and expects a commit without one of the first three replicas. It repeats
+    /// that for each of them, from the leader on.
+    pub fn check_status_promise(&mut self, restart: impl Fn(&mut Self, usize)) {
+        let start_index = self.wait_until_healthy();
         for index in (0..3).map(|offset| (start_index + offset) % 3) {
             self.kill(index);
             self.commit_deposit(1);
             restart(self, index);
             self.wait_until_healthy();
         }
-        true
     }
 
     /// Cuts only the connections that the replica at `index` opens. It still answers the others.

@@ -41,6 +41,28 @@ fn payment_succeeds_with_every_combination_of_wrong_clocks() {
     }
 }
 
+/// Each node boots with the true time, the time at which its power failed, or none.
+#[test]
+fn payment_succeeds_after_ten_days_without_power_with_any_clocks() {
+    const OFFSETS_S: [i64; 3] = [0, -10 * DAY.as_secs().cast_signed(), RESET_S];
+    for sync_age in [10 * DAY, 29 * DAY] {
+        for requesters in [&[][..], &[PAYER], &[RELAY_1], &[PAYEE]] {
+            let mut world = create_line();
+            world.advance_time(sync_age);
+            for combination in 0..81 {
+                let offsets_s =
+                    PATH.map(|node| OFFSETS_S[combination / 3_usize.pow(node as u32) % 3]);
+                let mut world = boot_with_offsets(world.clone(), offsets_s);
+                requesters.iter().for_each(|node| world.sync_ledger(*node));
+                world.deliver_all();
+                let description =
+                    format!("{sync_age:?}, offsets {offsets_s:?}, synced {requesters:?}");
+                assert_payment_succeeds(world, &description);
+            }
+        }
+    }
+}
+
 #[test]
 fn node_with_a_reset_clock_pays_relays_and_receives_after_a_month_without_the_ledger() {
     let mut world = create_line();
