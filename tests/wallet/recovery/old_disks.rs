@@ -164,7 +164,7 @@ fn only_a_copy_of_the_channel_list_waits_for_the_ledger() {
         ("mv 1 original && cp -a original 1", true),
         ("mv 1 renamed && mv renamed 1", false),
         // What a crash leaves before and after the list is replaced.
-        ("touch 1/channels.witness-next 1/channels.bin.tmp", false),
+        ("touch 1/channels.witness-999 1/channels.bin.tmp", false),
         ("cp -a 1.backup/channels.witness-* 1", false),
     ] {
         let mut network = Network::start(3, &[[0, 1]]);
@@ -183,7 +183,10 @@ fn only_a_copy_of_the_channel_list_waits_for_the_ledger() {
             network.nodes[1].kill();
         }
         let names = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().file_name());
-        assert_eq!(names.filter(|name| name.to_string_lossy().contains("witness")).count(), 1);
+        assert_eq!(
+            names.filter(|name| name.to_string_lossy().contains("channels.witness")).count(),
+            1
+        );
     }
 }
 
