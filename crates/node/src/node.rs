@@ -258,7 +258,7 @@ impl Node {
             }
             Input::Stop => {
                 self.needs_exchange = true;
-                self.engine.expire_invoices();
+                self.call_engine(now, store, Engine::prepare_stop);
             }
             Input::Committed => {
                 self.needs_exchange = true;

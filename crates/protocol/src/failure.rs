@@ -50,7 +50,7 @@ pub enum FailureReason {
     /// The payer's clock disagrees with that of a relay, the payee or the ledger.
     #[n(7)]
     Clock,
-    /// The payer restarted before it decided, and its channels or the payee showed that it was not paid.
+    /// The payer stopped before it decided. After a crash, its channels or the payee showed that it was not paid.
     #[n(8)]
     Interrupted,
     /// The payer has no channel that takes new locks.

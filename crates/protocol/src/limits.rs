@@ -8,10 +8,10 @@ const DAY_S: u64 = 24 * 60 * 60;
 
 /// Locks per direction of a channel, open or settled and not yet dropped.
 pub const MAX_LOCK_COUNT: usize = 256;
-/// The slots that a node fills on a channel over the radio. A resume sends the whole state, and a
-/// larger one may not cross a short contact.
+/// The slots that a node fills on a channel over the radio, for each class of lock (C6). A resume sends the whole
+/// state, and a larger one may not cross a short contact.
 pub const RADIO_SLOT_COUNT: usize = 48;
-/// Locks that wait unsigned on one channel, for a slot or for the pending list's countersignature.
+/// Locks of one class that wait unsigned on one channel, for a slot or for the pending list's countersignature.
 pub const MAX_QUEUED_LOCK_COUNT: usize = 2 * MAX_LOCK_COUNT;
 /// Funding locks per direction of a channel, open or ended and not yet dropped.
 pub const MAX_FUNDING_LOCK_COUNT: usize = 8192;

@@ -183,14 +183,18 @@ pub enum IdUse {
 }
 
 /// Whether a node's store holds all that the node ever did (S10).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 #[serde(rename_all = "snake_case")]
+#[cbor(flat)]
 pub enum HistoryState {
     /// Every party that keeps a record of it has answered, and none showed anything newer.
+    #[n(0)]
     Complete,
     /// A channel peer, the other end of a reservation or the ledger has not answered since the boot.
+    #[n(1)]
     Unverified,
     /// The node has run on an old or empty store.
+    #[n(2)]
     Lost,
 }
 

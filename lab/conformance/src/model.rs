@@ -2,6 +2,7 @@
 //! number of faults at every position. Each state must keep the promises, now and after healing.
 
 mod absence_catalog;
+mod answer_catalog;
 mod catalog;
 mod forgeries;
 mod gateway_catalog;

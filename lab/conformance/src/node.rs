@@ -67,6 +67,7 @@ pub(crate) enum Input {
     /// While `true`, the next commit does not finish.
     SetStalled(bool),
     SetReachable(bool),
+    PrepareStop,
     CreateInvoice(Amount, Duration),
     CancelInvoice(InvoiceId),
     ReplaceInvoice(InvoiceId, Amount),
@@ -186,6 +187,7 @@ impl Node {
                 *self = Self { newest_invoice: self.newest_invoice, ..booted };
             }
             Input::SetReachable(is_reachable) => self.admission = AdmitAll { is_reachable },
+            Input::PrepareStop => engine.prepare_stop(context),
             Input::SetStalled(is_stalled) => self.is_stalled = is_stalled,
             Input::CreateInvoice(amount, lifetime) => {
                 let invoice = engine.create_invoice(context, amount, String::new(), lifetime);

@@ -301,6 +301,12 @@ impl World {
         self.apply_input(node, Input::Boot(self.hosts[node].node.disk.clone()));
     }
 
+    /// Stops `node` in order, and boots it.
+    pub fn restart(&mut self, node: NodeIndex) {
+        self.apply_input(node, Input::PrepareStop);
+        self.reboot(node);
+    }
+
     /// Reboots `node` with `defect`, which it keeps from then on.
     pub fn reboot_with_defect(&mut self, node: NodeIndex, defect: meshpay_protocol::Defect) {
         self.hosts[node].node.edit(|it| it.config.experiments = Experiments::from_defect(defect));

@@ -53,7 +53,7 @@ impl Node {
         let is_busy = !lock_hashes.is_empty()
             || engine.iter_active_payments().len() > 0
             || engine.iter_channels().any(|channel| channel.is_pending)
-            || engine.iter_hub_channels().any(|hub| hub.is_pending || hub.open_lock_count > 0);
+            || engine.iter_hub_channels().any(|hub| hub.is_pending || hub.locked.0 > 0);
         PendingWork {
             owes_message: self.is_committing || self.transport.has_unsent_message(),
             has_open_request: self.payments.has_client()

@@ -3,8 +3,7 @@
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
-use meshpay_base::{Address, NodeKind, Now, Timestamp};
-use meshpay_protocol::limits::MAX_HUB_LOCK_COUNT;
+use meshpay_base::{Address, MAX_INTERACTIVE_TIMEOUT, NodeKind, Now, Timestamp};
 use meshpay_protocol::{
     Amount, ChannelPhase, Engine, HubChannelView, NodeKey, ReservationId, ReservationPhase,
     ReservationView, Store,
@@ -100,8 +99,11 @@ impl<'a> WalletView<'a> {
     ) -> Option<ReservationId> {
         let channel = self.engine.get_channel_with(peer.to_address());
         let channel = channel.filter(|channel| channel.phase == ChannelPhase::Open);
+        let is_interactive = deadline - self.now.wall <= MAX_INTERACTIVE_TIMEOUT;
         let hubs = self.engine.iter_hub_channels().filter(|view| view.hub == peer).map(|view| {
-            let takes_lock = view.open_lock_count < MAX_HUB_LOCK_COUNT && deadline <= view.expiry;
+            let has_slot =
+                if is_interactive { view.has_interactive_slot } else { view.has_long_slot };
+            let takes_lock = has_slot && deadline <= view.expiry;
             (Some(view.reservation), if takes_lock { view.spendable } else { Amount::ZERO })
         });
         let (ids, balances): (Vec<_>, Vec<_>) =

@@ -222,8 +222,8 @@ impl Channel {
                 list.push(Operation::End { index: key.0, claim, reason });
             }
         }
-        if are_adds_due || are_claims_due || !list.is_empty() {
-            let count = queue.locks.len().min(free_count).min(max_length - list.len());
+        if self.can_add_locks() && (are_adds_due || are_claims_due || !list.is_empty()) {
+            let count = self.funding_queue.locks.len().min(free_count).min(max_length - list.len());
             self.append_funding_locks(list, count);
         }
         let queue = &mut self.funding_queue;

@@ -19,9 +19,10 @@ mod hub;
 mod queue;
 mod refill;
 mod session;
+mod slots;
 mod snapshot;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub(crate) use closing::adds_funding_lock;
@@ -33,9 +34,10 @@ pub(crate) use hub::{HubBacking, HubRecord};
 use meshpay_base::{Address, Instant, Timestamp};
 use minicbor::{Decode, Encode};
 pub use queue::exceeds_share;
-pub(crate) use queue::has_slot;
 pub(crate) use refill::{RefillOffer, RefillRequest};
 pub(crate) use session::{Echo, Session};
+use slots::Slot;
+pub(crate) use slots::{LockClass, has_slot};
 pub(crate) use snapshot::SnapshotMerge;
 
 use crate::amount::Amount;
@@ -43,7 +45,7 @@ use crate::funding::FundingSet;
 use crate::keys::Identity;
 use crate::ledger::{Claim, Consent, LedgerStatus, ListedChannel, LockOutcome};
 use crate::lock::{AttemptId, ChannelId, Lock, ReleaseCause};
-use crate::message::{Handshake, Message};
+use crate::message::{Handshake, LockFingerprint, Message};
 use crate::route::{ReleaseReason, RoutedLock};
 use crate::state::{BootNonce, Operation, Party, Refill, Side, SideState};
 use crate::terms::{Condition, Proof};
@@ -74,7 +76,8 @@ pub(crate) struct QueuedLock {
     pub lock: Arc<Lock>,
     pub expires_at: Instant,
     pub lock_hints: LockHints,
-    /// The rank with which it competes for this channel's slots.
+    pub class: LockClass,
+    /// The rank with which it competes for the slots of `class`.
     pub slot_rank: u8,
     /// Whether the last list had no slot for it.
     pub lacks_slot: bool,
@@ -162,9 +165,13 @@ pub(crate) struct Channel {
     pub queued_locks: Vec<QueuedLock>,
     /// The [`QueuedLock::lock_hints`] of each lock that this boot signed and may still transmit.
     pub signed_hints: BTreeMap<AttemptId, LockHints>,
+    /// By the index of the outgoing lock.
+    slots: BTreeMap<u64, Slot>,
     /// By index and condition of the incoming lock. If both ends lose their copies, a forward of a
     /// lost lock refers to an index that another lock takes.
     pub resolutions: BTreeMap<(u64, Condition), Resolution>,
+    /// The incoming locks that cannot be paid, by index, until a list refunds them. The channel's metadata holds them (S12a).
+    pub refundable_locks: BTreeSet<(u64, LockFingerprint)>,
     /// Until the peer has countersigned a list of this boot (S5). Every channel is fenced right after
     /// its resume, because a node with an old disk learns only later which locks need that.
     /// On a closed channel, the ledger's fence replaces it (L10).
@@ -225,7 +232,9 @@ impl Channel {
             pending_since: None,
             queued_locks: Vec::new(),
             signed_hints: BTreeMap::new(),
+            slots: BTreeMap::new(),
             resolutions: BTreeMap::new(),
+            refundable_locks: BTreeSet::new(),
             needs_fence: true,
             ledger_fence: None,
             repeats_fence: false,
@@ -414,10 +423,12 @@ impl Channel {
 
     /// Whether this end may sign a new list (C1, S2).
     pub fn can_propose(&self) -> bool {
-        self.is_resumed
-            && !self.is_frozen()
-            && self.copy.record.pending_list.is_none()
-            && self.find_unanswered_refill().is_none()
+        self.is_resumed && !self.is_frozen() && self.copy.record.pending_list.is_none()
+    }
+
+    /// Whether a new list may add locks of either kind, which may spend the offered refill (D3b).
+    pub fn can_add_locks(&self) -> bool {
+        self.can_propose() && self.find_unanswered_refill().is_none()
     }
 
     /// Makes the next flush send at least `transmission`.

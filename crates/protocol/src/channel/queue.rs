@@ -1,22 +1,21 @@
 //! Turns the waiting locks and resolutions of a channel end into its next list.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use meshpay_base::Instant;
 
 use super::{Channel, Resolution};
 use crate::amount::Amount;
-use crate::limits::MAX_LOCK_COUNT;
 use crate::lock::{Lock, ReleaseCause};
 use crate::state::{BootNonce, Operation, OperationList};
 
 impl Channel {
     /// Moves the waiting operations, except those on funding locks, into a list that is valid on the
-    /// committed state once the settled locks in `droppable` are dropped before it.
+    /// committed state once `dropped_count` settled locks are dropped before it.
     pub fn take_list(
         &mut self,
-        droppable: &BTreeSet<u64>,
+        now: Instant,
+        dropped_count: usize,
         slot_count: usize,
         nonce: BootNonce,
     ) -> OperationList {
@@ -35,7 +34,8 @@ impl Channel {
                 });
             }
         }
-        list.extend(self.take_addable_locks(droppable, slot_count).into_iter().map(Operation::Add));
+        let locks = self.take_addable_locks(now, dropped_count, slot_count);
+        list.extend(locks.into_iter().map(Operation::Add));
         if std::mem::take(&mut self.repeats_fence)
             || self.needs_fence && self.own_state().fence != Some(nonce)
         {
@@ -47,40 +47,16 @@ impl Channel {
         list
     }
 
-    /// Removes the queued locks that get a slot. A settled lock stays in the state until it is in
-    /// `droppable` (C4), which needs its payer's return, so it counts only against [`MAX_LOCK_COUNT`].
-    fn take_addable_locks(
-        &mut self,
-        droppable: &BTreeSet<u64>,
-        slot_count: usize,
-    ) -> Vec<Arc<Lock>> {
-        if self.queued_locks.is_empty() {
-            return Vec::new();
-        }
-        let locks = &self.own_state().locks;
-        let mut open_count = locks.values().filter(|entry| entry.proof.is_none()).count();
-        let settled_count = locks.len() - open_count - droppable.len();
-        let addable = self.queued_locks.extract_if(.., |queued| {
-            queued.lacks_slot = !has_slot(queued.slot_rank, open_count, slot_count)
-                || !has_slot(queued.slot_rank, open_count + settled_count, MAX_LOCK_COUNT);
-            open_count += usize::from(!queued.lacks_slot);
-            !queued.lacks_slot
-        });
-        let addable: Vec<_> = addable.collect();
-        self.signed_hints.extend(addable.iter().map(|it| (it.lock.to_salted_id(), it.lock_hints)));
-        addable.into_iter().map(|queued| queued.lock).collect()
-    }
-
     /// Removes the queued locks that have expired or that the channel can no longer add.
     pub fn take_unviable_locks(&mut self, now: Instant) -> Vec<(Arc<Lock>, ReleaseCause)> {
         if self.queued_locks.is_empty() {
             return Vec::new();
         }
         let mut filter = self.create_queue_filter(now, self.get_queue_budget());
-        let (mut removed, can_propose) = (Vec::new(), self.can_propose());
+        let (mut removed, can_add_locks) = (Vec::new(), self.can_add_locks());
         self.queued_locks.retain(|queued| {
             let result = match filter(queued.lock.amount, queued.expires_at) {
-                Err(ReleaseCause::Unreachable) if queued.lacks_slot && can_propose => {
+                Err(ReleaseCause::Unreachable) if queued.lacks_slot && can_add_locks => {
                     Err(ReleaseCause::TooManyLocks)
                 }
                 result => result,
@@ -120,13 +96,6 @@ impl Channel {
             Ok(())
         }
     }
-}
-
-/// Whether a lock of `rank` gets one of `slot_count` slots, of which `used_count` are taken. The last
-/// quarter is for low ranks, and one payer's locks get at most half of it.
-pub(crate) fn has_slot(rank: u8, used_count: usize, slot_count: usize) -> bool {
-    let free_count = slot_count.saturating_sub(used_count);
-    free_count > (slot_count / 4).min(2 * usize::from(rank))
 }
 
 /// Whether a sender that holds `held` units may not take `requested` of the `free` ones. It gets

@@ -24,7 +24,7 @@ pub(crate) enum RefillRequest {
 /// A certificate that this end has offered in this boot, and what the peer has answered (D3b).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum RefillOffer {
-    /// This end signs no list meanwhile, so its queued locks can spend the refill.
+    /// This end adds no lock meanwhile, so its queued locks can spend the refill.
     Unanswered(Refill),
     Refused(Refill),
     Endorsed(Refill, Signature),
@@ -79,7 +79,7 @@ impl Channel {
         })
     }
 
-    /// Offers the certificate that the committed state lacks, in place of the next list. Returns `false` if there is
+    /// Offers the certificate that the committed state lacks. Returns `false` if there is
     /// none, the peer has answered it, or the channel is closing: the ledger then pays the refill back (D4).
     pub fn offer_refill(&mut self) -> bool {
         let refill = self.find_unapplied_refill();

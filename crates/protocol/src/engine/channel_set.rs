@@ -9,6 +9,7 @@ mod hub_reminders;
 mod hubs;
 mod locks;
 mod refills;
+mod refundable;
 mod storage;
 mod timing;
 
@@ -144,6 +145,7 @@ impl ChannelSet {
         );
         channel.request_transmission(Transmission::Snapshot);
         channel.refill_request = services.get_channel_metadata(id).refill_request;
+        refundable::load_refundable_locks(services, &mut channel);
         channel.pending_since = Some(context.now.monotonic);
         channel.needs_fence = !services.config.has_defect(Defect::NoFence);
         if is_new {

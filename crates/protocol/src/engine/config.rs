@@ -12,7 +12,7 @@ use crate::amount::FeePolicy;
 pub struct EngineConfig {
     pub kind: NodeKind,
     pub fees: FeePolicy,
-    /// How many of its [lock slots](crate::limits::MAX_LOCK_COUNT) this node fills on a channel.
+    /// How many of its [lock slots](crate::limits::MAX_LOCK_COUNT) this node fills on a channel, for each class of lock (C6).
     pub slot_count: usize,
     pub funding: FundingLimits,
     /// Replaces the default grace period of this node's payments (P11).
@@ -69,6 +69,10 @@ pub enum Defect {
     NoFence,
     /// The ledger ends a dispute window although a party's last sync has only shown it the dispute.
     NoWindowExtension,
+    /// A boot forgets that a lock whose refund waited for a list cannot be paid.
+    ForgetRefundable,
+    /// A payee stores a peer's answer for its earlier invoices, although a lock of that peer can still pay one.
+    AnswerBesideOpenLock,
     /// An offerer drops a settled lock before the upstream channel has countersigned.
     EarlyDrop,
     /// A booted payer reports an undecided payment as failed without asking the payee.

@@ -7,7 +7,7 @@ use super::recovery::history_verifier::Source;
 use super::roles::Roles;
 use super::{Context, Engine, Scope};
 use crate::amount::Amount;
-use crate::channel::{Channel, LockStep};
+use crate::channel::{Channel, LockClass, LockStep};
 use crate::funding::{OpenedCondition, compute_payout};
 use crate::keys::NodeKey;
 use crate::lock::{ChannelId, LockReference, ReleaseCause};
@@ -32,7 +32,10 @@ pub struct HubChannelView {
     pub spendable: Amount,
     /// What the unresolved locks hold.
     pub locked: Amount,
-    pub open_lock_count: usize,
+    /// Whether the channel can take another lock of an interactive payment.
+    pub has_interactive_slot: bool,
+    /// Whether it can take another lock of any other payment (C6).
+    pub has_long_slot: bool,
     /// No lock's deadline may be later (H4).
     pub expiry: Timestamp,
     /// Whether the hub has answered in this boot. Until then a lock waits, and `spendable` may be too high.
@@ -54,7 +57,8 @@ impl HubChannelView {
             funding_fee: hub.funding_fee,
             spendable: channel.get_spendable(),
             locked: channel.iter_unresolved_locks().map(|lock| lock.amount).sum(),
-            open_lock_count: channel.iter_unresolved_locks().count(),
+            has_interactive_slot: channel.has_capacity(LockClass::Interactive),
+            has_long_slot: channel.has_capacity(LockClass::Long),
             expiry: condition.expiry,
             is_resumed: channel.is_resumed,
             is_pending: channel.copy.is_pending(),

@@ -1,7 +1,7 @@
 //! What the engine stores beside the main record of a channel, virtual channel, payment or invoice. A new fact about one
 //! of them is a new field here, not a new key.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 use serde::de::DeserializeOwned;
@@ -15,11 +15,13 @@ use crate::amount::Amount;
 use crate::channel::RefillRequest;
 use crate::codec::{Stored, decode, encode};
 use crate::lock::ChannelId;
+use crate::message::LockFingerprint;
+use crate::records::HistoryState;
 use crate::reservation::ReservationKey;
 use crate::store::{Key, Store, StoreError, decode_record};
 use crate::terms::{InvoiceId, PaymentId};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
 pub(crate) struct ChannelMetadata {
     /// Whether this store has known the channel since its opening (L8).
     #[n(0)]
@@ -41,6 +43,12 @@ pub(crate) struct ChannelMetadata {
     pub recorded_refill: Amount,
     #[n(11)]
     pub refill_request: Option<RefillRequest>,
+    /// The incoming locks whose refund waits for a list, by index (S12a).
+    #[cbor(n(12), default)]
+    pub refundable_locks: BTreeSet<(u64, LockFingerprint)>,
+    /// The channel has shown this boot all its payments for invoices of earlier boots, and takes no further one (S12c).
+    #[n(13)]
+    pub answered_boot: Option<BootIndex>,
 }
 
 /// That of an active virtual channel at its beneficiary.
@@ -71,6 +79,12 @@ pub(crate) struct PaymentMetadata {
     /// Whether the payment had a lock, if a boot of format 2 found it pending.
     #[n(2)]
     pub had_lock_in_format_2: Option<bool>,
+    /// The committed attempt or parts that the payee has refused (S12b).
+    #[cbor(n(3), default)]
+    pub refused_attempts: BTreeSet<AttemptId>,
+    /// The payee's history when it refused the whole payment (S12b).
+    #[n(4)]
+    pub refusal_history: Option<HistoryState>,
 }
 
 /// The entry of an invoice in the index of unfinished ones.
@@ -155,7 +169,7 @@ fn edit_record<R: MetadataRecord>(
 
 impl Services {
     pub fn get_channel_metadata(&self, id: ChannelId) -> ChannelMetadata {
-        self.metadata.channels.get(&id).copied().unwrap_or_default()
+        self.metadata.channels.get(&id).cloned().unwrap_or_default()
     }
 
     /// Applies `edit` to the metadata of channel `id`, and stores the result.

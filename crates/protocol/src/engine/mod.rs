@@ -45,7 +45,7 @@ use crate::clock::Clock;
 use crate::keys::{Identity, NodeKey};
 use crate::ledger::ChannelList;
 use crate::message::Message;
-use crate::records::HistoryEntry;
+use crate::records::{FailureReason, HistoryEntry};
 use crate::state::BootNonce;
 use crate::store::{Key, Store, StoreError, WriteBatch, scan_records};
 
@@ -276,10 +276,14 @@ impl Engine {
         roles.handle_virtual_event(scope, Event::Timeout).expect("a timeout reads no record");
     }
 
-    /// Ends the lifetime of every open invoice, before a stop. The next boot takes no lock for them (P6), and
-    /// would need every channel peer to tell that they are unpaid (P13).
-    pub fn expire_invoices(&mut self) {
-        let invoices = &mut self.roles.payee.invoices;
+    /// Fails every pending payment and ends the lifetime of every open invoice, before a stop. The next boot continues
+    /// neither (P2, P6), and would need other nodes to tell that they are unpaid (S6, P13).
+    pub fn prepare_stop(&mut self, context: Context<'_>) {
+        let (scope, roles) = &mut self.enter_scope(context);
+        for id in Vec::from_iter(roles.payer.iter_active_payments().map(|it| it.order.id)) {
+            roles.payer.fail_uncommitted_payment(scope, id, FailureReason::Interrupted);
+        }
+        let invoices = &mut roles.payee.invoices;
         while let Some(deadline) = invoices.get_next_deadline() {
             invoices.expire(deadline);
         }

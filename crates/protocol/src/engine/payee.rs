@@ -26,7 +26,7 @@ use crate::amount::Amount;
 use crate::channel::Resolution;
 use crate::keys::NodeKey;
 use crate::lock::{AttemptId, ChannelId, Lock, LockDetails, LockReference, ReleaseCause};
-use crate::message::{Message, hash_accept};
+use crate::message::{LockFingerprint, Message, hash_accept};
 use crate::records::HistoryState;
 use crate::route::RoutedLock;
 use crate::store::StoreError;
@@ -213,6 +213,9 @@ impl Payee {
                 let cause = lock.as_reports().read_own_report(&scope.services.identity, reason);
                 Phase::Releasing(cause.unwrap_or(ReleaseCause::PayerTimeout))
             }
+            None if scope.channels.is_refundable(reference, LockFingerprint::new(lock)) => {
+                Phase::Releasing(ReleaseCause::Aborted)
+            }
             // It may be of the set that a lost disk took, and only its proof or the payer can tell (M3).
             None if matches!(record, Some(IncomingRecord::Parts(_))) && deadline.is_none() => {
                 Phase::Accepted { timeout: None }
@@ -267,7 +270,9 @@ impl Payee {
         let now = scope.now.monotonic;
         let has_open_invoice = terms.invoice_id.is_some_and(|id| self.invoices.is_open(id, now));
         if deadline.is_none() && !has_open_invoice {
+            let is_answered = self.invoices.has_answer_of(scope, terms, channel);
             let cause = self.invoices.check_commit(scope, terms)?;
+            let cause = cause.or(is_answered.then_some(ReleaseCause::InvoiceUnknown));
             return Ok(cause.map_or(Phase::Accepted { timeout: None }, Phase::Releasing));
         }
         let timeout = now + details.hold_duration;

@@ -20,7 +20,7 @@ use meshpay_base::Address;
 use super::Scope;
 use super::channel_set::ChannelSet;
 use crate::amount::Amount;
-use crate::channel::{LockHints, Resolution};
+use crate::channel::{LockClass, LockHints, Resolution};
 use crate::lock::{ChannelId, Hop, Lock, LockReference, LockSalt, ReleaseCause};
 use crate::message::LockFingerprint;
 use crate::route::RoutedLock;
@@ -33,8 +33,8 @@ pub(super) struct Relay {
     /// The unresolved incoming locks that this boot has forwarded. A route that returns to this node
     /// would freeze one amount on several of its channels. Two parts of a set differ in their salt.
     forwarded: BTreeMap<(Condition, LockSalt), RankKey>,
-    /// The rank with which each of those arrived.
-    incoming_ranks: BTreeMap<RankKey, u8>,
+    /// The class and the rank with which each of those arrived.
+    incoming_ranks: BTreeMap<RankKey, (LockClass, u8)>,
     counts: UncomparedCounts,
 }
 
@@ -83,10 +83,11 @@ impl Relay {
             }
             let hub = scope.channels[reference.channel].get_hub();
             let source = hub.and_then(|hub| hub.funding_channel).unwrap_or(reference.channel);
-            let rank = self.raise_rank(source, lock_hints.rank);
+            let class = LockClass::from_time_left(lock_hints.deadline - scope.now.monotonic);
+            let rank = self.raise_rank(source, class, lock_hints.rank);
             let next = scope.channels.get_newest(hop.node).ok_or(ReleaseCause::UnknownPeer)?;
             scope.offer_lock(next.id, Arc::new(outgoing), LockHints { rank, ..lock_hints })?;
-            self.incoming_ranks.insert((source, reference), lock_hints.rank);
+            self.incoming_ranks.insert((source, reference), (class, lock_hints.rank));
             self.forwarded.insert(key, (source, reference));
             Ok(())
         });
@@ -94,15 +95,17 @@ impl Relay {
         if let Err(cause) = result {
             self.counts.0.refused += 1;
             scope.channels.release_lock(reference, incoming, cause);
+            scope.channels.mark_refundable(reference, LockFingerprint::new(incoming));
         }
     }
 
-    /// Raises `rank` to the number of forwarded locks from `channel` whose rank was no higher. So
+    /// Raises `rank` to the number of forwarded locks of `class` from `channel` whose rank was no higher. So
     /// a peer gains nothing by false ranks, and its further locks raise no other payer's.
-    fn raise_rank(&self, channel: ChannelId, rank: u8) -> u8 {
+    fn raise_rank(&self, channel: ChannelId, class: LockClass, rank: u8) -> u8 {
         let first = (channel, LockReference { channel: ChannelId([0; 8]), index: 0 });
         let others = self.incoming_ranks.range(first..).take_while(|(key, _)| key.0 == channel);
-        rank.max(u8::try_from(others.filter(|other| *other.1 <= rank).count()).unwrap_or(u8::MAX))
+        let ahead = others.filter(|(_, other)| other.0 == class && other.1 <= rank);
+        rank.max(u8::try_from(ahead.count()).unwrap_or(u8::MAX))
     }
 
     /// Notes that the incoming `lock` at `reference` is resolved.
@@ -157,7 +160,7 @@ impl Relay {
             Some(Some(proof)) => {
                 scope.channels.resolve_lock(reference, lock, Resolution::Settle(proof))
             }
-            None if prove_absence(scope, reference.channel, peer, LockFingerprint::new(lock)) => {
+            None if prove_absence(scope, reference, peer, LockFingerprint::new(lock)) => {
                 scope.channels.release_lock(reference, lock, ReleaseCause::Restarted)
             }
             _ => {}
@@ -174,16 +177,24 @@ impl Relay {
     }
 }
 
-/// Whether a lock on channel `source`, of which no channel with `peer` shows a forward, is open and
-/// can have none (P8).
+/// Whether the lock at `incoming`, of which no channel with `peer` shows a forward, is open and
+/// can have none (P8). The latter is stored until the resume that shows the former (S12a).
 pub(super) fn prove_absence(
     scope: &mut Scope<'_>,
-    source: ChannelId,
+    incoming: LockReference,
     peer: Address,
     fingerprint: LockFingerprint,
 ) -> bool {
-    !scope.channels.is_old_copy(source)
-        && scope.channels.prove_absence(scope.services, peer, fingerprint)
+    let is_old_copy = scope.channels.is_old_copy(incoming.channel);
+    let is_absent = scope.channels.is_refundable(incoming, fingerprint)
+        || match is_old_copy {
+            true => scope.channels.is_absence_proven(peer, fingerprint),
+            false => scope.channels.prove_absence(scope.services, peer, fingerprint),
+        };
+    if is_absent {
+        scope.channels.mark_refundable(incoming, fingerprint);
+    }
+    is_absent && !is_old_copy
 }
 
 /// Checks the next `hop` of a lock that arrived on channel `source`, and its fee for the `forwarded`

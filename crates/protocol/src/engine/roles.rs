@@ -12,6 +12,7 @@ use super::virtual_channel::{Change, Event, VirtualChannels};
 use super::{Effect, Scope};
 use crate::channel::{FundingEvent, FundingStep, LockEvent, LockStep, Resolution};
 use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause};
+use crate::message::LockFingerprint;
 use crate::records::Activity;
 use crate::route::{ReleaseReason, RoutedLock};
 use crate::store::StoreError;
@@ -77,6 +78,7 @@ impl Roles {
         let peers =
             (is_recovery || has_new_fence).then(|| self.relay.reconcile_locks(scope, &[id]));
         self.payee.finish_resolved_locks(scope, id)?;
+        self.payee.record_channel_answer(scope, id);
         let change = match &peers {
             Some(peers) if is_recovery => Change::Resumed(id, peers),
             Some(peers) => Change::Fenced(peers),
@@ -168,7 +170,8 @@ impl Roles {
     ) {
         match lock.get_reference(&scope.services.identity) {
             Some(incoming) => {
-                scope.channels.resolve_lock(incoming, lock, Resolution::Release(reason))
+                scope.channels.resolve_lock(incoming, lock, Resolution::Release(reason));
+                scope.channels.mark_refundable(incoming, LockFingerprint::new(lock));
             }
             None => self.payer.handle_attempt_released(scope, lock, reason, was_signed),
         }

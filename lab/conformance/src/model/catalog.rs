@@ -81,6 +81,7 @@ pub fn list_models() -> Vec<Model> {
         list_payee_models(),
         super::history_catalog::list_history_models(),
         super::restore_catalog::list_restore_models(),
+        super::answer_catalog::list_answer_models(),
         super::series_catalog::list_series_models(),
         super::split_catalog::list_split_models(),
         list_ledger_models(),

@@ -51,6 +51,8 @@ pub(super) enum Request {
     /// Replaces the node's newest invoice, which is for the cents.
     ReplaceInvoice(NodeIndex, u64),
     BackUp(NodeIndex),
+    /// Stops the node in order, and boots it.
+    Restart(NodeIndex),
     /// Makes the first node queue a refill of its channel with the second, up to these cents beyond the opening.
     Refill([NodeIndex; 2], u64),
     /// Makes the operator add these cents to the node's account.
@@ -429,6 +431,7 @@ impl Request {
             }
             Self::Refill(ends, cents) => world.request_refill(ends, cents),
             Self::Fund(node, cents) => world.add_later_funding(node, cents),
+            Self::Restart(node) => world.restart(node),
             Self::BackUp(node) => world.back_up(node),
             Self::Close { ends: [node, peer], force } => world.close_channel(node, peer, force),
             Self::SyncLedger(node) => world.sync_ledger(node),

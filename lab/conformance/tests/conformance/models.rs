@@ -57,6 +57,8 @@ mod defects {
         refund_on_the_clock_is_found: RefundOnClock, "three-hops", Violation::WrongBalance { .. },
         signing_without_a_resume_is_found: NoResume, "forked-channel", Violation::Livelock,
         release_without_a_fence_is_found: NoFence, "fence", Violation::WrongBalance { .. },
+        forgotten_release_is_found: ForgetRefundable, "stored-release", Violation::HeldUp([0, 1]),
+        answer_beside_an_open_lock_is_found: AnswerBesideOpenLock, "stored-answer", Violation::WrongInvoiceStatus(1),
         early_drop_is_found: EarlyDrop, "dropped-lock", Violation::WrongBalance { .. },
         failing_after_a_boot_is_found: FailAfterBoot, "payer-disk", Violation::FailedButPaid(_),
         window_with_an_old_state_is_found: ForceOldState, "old-lock-at-payee", Violation::WrongBalance { .. },

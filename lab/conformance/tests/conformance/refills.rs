@@ -240,7 +240,7 @@ fn node_that_has_only_its_key_takes_a_pending_refill_that_it_has_endorsed() {
         world.refill_channel([VENDOR, 2], REFILL);
         world.deliver_all();
         world.refill_channel(ENDS, REFILL);
-        world.deliver_matching(is_without_list);
+        world.deliver_matching(is_without_refill);
         world.drop_packets();
         assert_eq!(world.get_channel(VENDOR, KIOSK).peer_balance.0, DEPOSIT);
         world.restore_key(VENDOR);
@@ -509,8 +509,8 @@ fn declared_lock_that_spends_a_lost_refill_becomes_pending_after_the_adoption() 
     world.reboot(KIOSK);
     world.refill_channel(ENDS, REFILL);
     world.pay(&ENDS, SALE);
-    // The first list after the resume holds the refill and the lock, and never arrives.
-    world.deliver_matching(|packet| packet.sender == VENDOR || is_without_list(packet));
+    // The list that holds the refill and the lock never arrives.
+    world.deliver_matching(|packet| packet.sender == VENDOR || is_without_refill(packet));
     world.drop_packets();
     assert_eq!(world.get_channel(KIOSK, VENDOR).locks.len(), 1);
     assert_eq!(world.get_channel(VENDOR, KIOSK).deposits.peer.0, DEPOSIT);
@@ -524,9 +524,11 @@ fn declared_lock_that_spends_a_lost_refill_becomes_pending_after_the_adoption() 
     assert_eq!(get_ledger_status(&world).get_outcome().unwrap().locks[0].lock.amount.0, SALE);
 }
 
-/// Whether `packet` carries no pending list.
-fn is_without_list(packet: &Packet) -> bool {
+/// Whether `packet` carries no pending list with a refill.
+fn is_without_refill(packet: &Packet) -> bool {
     let snapshot = packet.get_message().get_handshake().and_then(|it| it.snapshot.as_ref());
     let update = packet.get_message().get_update().or(snapshot.map(|it| &it.update));
-    update.is_none_or(|update| update.pending_list.is_none())
+    update.is_none_or(|update| {
+        !update.pending_list.iter().flatten().any(|it| matches!(it, Operation::Refill { .. }))
+    })
 }

@@ -9,6 +9,7 @@ mod hub_transport;
 mod hubs;
 mod key_queries;
 mod ledger_recovery;
+mod lock_slots;
 mod power;
 mod private_channels;
 mod quick_refusals;

@@ -47,6 +47,11 @@ impl ChannelSet {
         }
     }
 
+    /// As [`prove_absence`](Self::prove_absence), but asks nobody.
+    pub fn is_absence_proven(&self, peer: Address, fingerprint: LockFingerprint) -> bool {
+        self.classify_absence(peer, Some(fingerprint)) == Absence::Proven
+    }
+
     /// Without a `fingerprint`, the answer is for a lock that no summary lists.
     fn classify_absence(&self, peer: Address, fingerprint: Option<LockFingerprint>) -> Absence {
         let newest = self.get_newest(peer);

@@ -7,13 +7,14 @@ use std::time::Duration;
 use meshpay_base::Instant;
 use meshpay_history::StateCause;
 
+use super::refundable::store_refundable_locks;
 use super::timing::write_times;
 use super::{ChannelSet, store_channel};
 use crate::channel::{Channel, RefillOffer, Transmission};
 use crate::engine::virtual_channel::find_funding_queue_time;
 use crate::engine::{Context, Defect, Effect, Services, Topic};
 use crate::funding::FundingLock;
-use crate::limits::{MAX_HUB_LOCK_COUNT, OFF_LEDGER_MARGIN};
+use crate::limits::OFF_LEDGER_MARGIN;
 use crate::lock::{ChannelId, Lock, ReleaseCause};
 use crate::message::Message;
 use crate::route::RoutedLock;
@@ -67,7 +68,7 @@ impl ChannelSet {
     /// Records what the flushed channel `id` waits for, so that no input visits an idle channel.
     fn schedule_channel(&mut self, now: Instant, id: ChannelId) {
         let channel = self.touch(id);
-        let needs_slot = channel.can_propose() && !channel.queued_locks.is_empty();
+        let needs_slot = channel.can_add_locks() && !channel.queued_locks.is_empty();
         let is_busy = channel.iter_unresolved_locks().next().is_some()
             || channel.iter_locks(channel.peer_side()).any(|known| known.proof.is_none());
         let [min_interval, max_interval] = REACHABILITY_POLL_INTERVALS;
@@ -79,7 +80,9 @@ impl ChannelSet {
         let ordinary = channel.queued_locks.iter().map(|queued| queued.expires_at);
         let funding = channel.funding_queue.locks.first().map(|(_, expires_at)| *expires_at);
         let reminder = channel.get_hub().and_then(|hub| Some(hub.reminder?.0));
-        let deadline = ordinary.chain(funding).chain(poll_at).chain(reminder).min();
+        let slot_expiry = needs_slot.then(|| channel.find_next_slot_expiry(now)).flatten();
+        let deadline =
+            ordinary.chain([funding, poll_at, reminder, slot_expiry].into_iter().flatten()).min();
         self.timers.set(id, deadline);
         if !needs_slot {
             self.touched.remove(&id);
@@ -104,12 +107,10 @@ impl ChannelSet {
             channel.refill_offer = refill.map(|it| RefillOffer::Endorsed(it, it.signature));
         } else if channel.offer_refill() {
             channel.pending_since = Some(context.now.monotonic);
-            return;
         }
         let (droppable, nonce) = (self.find_droppable_locks(services, id), services.boot_nonce);
-        let max_count = if self[id].get_hub().is_some() { MAX_HUB_LOCK_COUNT } else { usize::MAX };
-        let (slot_count, now) = (services.config.slot_count.min(max_count), context.now.monotonic);
-        let mut list = self.touch(id).take_list(&droppable, slot_count, nonce);
+        let (slot_count, now) = (services.config.slot_count, context.now.monotonic);
+        let mut list = self.touch(id).take_list(now, droppable.len(), slot_count, nonce);
         self.append_funding_operations(services, context.admission, now, id, &mut list);
         if list.is_empty() {
             return;
@@ -197,6 +198,7 @@ impl ChannelSet {
 
     fn flush_channel(&mut self, services: &mut Services, context: Context<'_>, id: ChannelId) {
         let channel = self.touch(id);
+        store_refundable_locks(services, channel);
         let is_dirty = std::mem::take(&mut channel.is_dirty);
         if is_dirty {
             channel.copy.sign(&services.identity);

@@ -10,6 +10,7 @@ use meshpay_base::{Address, Instant, Timestamp};
 use meshpay_history::StateCause;
 
 use super::ChannelSet;
+use super::refundable::load_refundable_locks;
 use super::storage::report_corruption;
 use crate::amount::Amount;
 use crate::channel::{
@@ -149,6 +150,7 @@ impl ChannelSet {
         let session = Session::new(services.derive_session_key(id));
         let mut channel = Channel::new(identity, backing, copy, close_intent, session);
         channel.is_resumed = services.config.has_defect(Defect::NoResume);
+        load_refundable_locks(services, &mut channel);
         self.hubs.by_peer.insert((channel.peer_address, id));
         self.hubs.funded.extend(channel.is_funder_end().then_some(id));
         if channel.is_closed() {
@@ -387,6 +389,7 @@ impl ChannelSet {
             self.busy.remove(&id);
             self.timers.set(id, None);
             services.outbox.delete(Key::HubChannel(id));
+            services.edit_channel_metadata(id, |metadata| metadata.refundable_locks.clear());
             let peer = channel.peer_address;
             if self.iter_with(peer).chain(self.iter_hub_channels_with(peer)).next().is_none() {
                 services.clock.forget_peer(peer);

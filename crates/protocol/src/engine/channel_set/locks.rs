@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use meshpay_base::{Instant, MAX_INTERACTIVE_TIMEOUT, NodeKind};
+use meshpay_base::{Instant, NodeKind};
 
 use super::ChannelSet;
-use crate::channel::{Channel, LockHints, QueuedLock, Resolution, exceeds_share, has_slot};
+use crate::channel::{
+    Channel, LockClass, LockHints, QueuedLock, Resolution, exceeds_share, has_slot,
+};
 use crate::engine::{Context, LockOffer};
 use crate::limits::MAX_QUEUED_LOCK_COUNT;
 use crate::lock::{AttemptId, ChannelId, Lock, LockReference, ReleaseCause};
@@ -14,9 +16,6 @@ use crate::route::RoutedLock;
 /// A lock of a lower rank is not held to the share of the funds that its incoming channel gets,
 /// which other payers' locks may have used.
 const MIN_LIMITED_RANK: u8 = 4;
-/// The rank for a slot of an own lock that relays may sign toward an absent node. It can stay open
-/// until that node returns, so it leaves the last slots to interactive payments.
-const CARRIED_LOCK_RANK: u8 = 2;
 
 impl ChannelSet {
     /// Queues `lock` for the next list on channel `id`. It stays unsigned until
@@ -31,14 +30,14 @@ impl ChannelSet {
     ) -> Result<(), ReleaseCause> {
         let channel = self.get(id).filter(|channel| channel.accepts_locks());
         let channel = channel.ok_or(ReleaseCause::UnknownPeer)?;
-        check_capacity(channel, kind, &lock, lock_hints.rank)?;
-        let is_own = lock.is_own(&channel.identity);
-        if is_own {
-            let own = channel.iter_unresolved_locks().filter(|it| it.is_own(&channel.identity));
-            lock_hints.rank = u8::try_from(own.count()).unwrap_or(u8::MAX);
-        }
         let now = context.now;
         let time_left = lock_hints.deadline - now.monotonic;
+        let class = LockClass::from_time_left(time_left);
+        check_capacity(channel, kind, &lock, class, lock_hints.rank)?;
+        let is_own = lock.is_own(&channel.identity);
+        if is_own {
+            lock_hints.rank = u8::try_from(channel.count_own_locks(class)).unwrap_or(u8::MAX);
+        }
         let offer = LockOffer {
             peer: channel.peer_address,
             hub_channel: channel.get_hub().map(|_| id),
@@ -52,12 +51,9 @@ impl ChannelSet {
         self.lock_offers.push(offer);
         let wait = context.admission.admit(&offer)?;
         let expires_at = max_expiry.min(now.monotonic + wait);
-        let slot_rank = match is_own {
-            true if time_left > MAX_INTERACTIVE_TIMEOUT => CARRIED_LOCK_RANK,
-            true => 0,
-            false => lock_hints.rank,
-        };
-        let queued = QueuedLock { lock, expires_at, lock_hints, slot_rank, lacks_slot: false };
+        let slot_rank = if is_own { 0 } else { lock_hints.rank };
+        let queued =
+            QueuedLock { lock, expires_at, lock_hints, class, slot_rank, lacks_slot: false };
         self.touch(id).queued_locks.push(queued);
         Ok(())
     }
@@ -84,7 +80,9 @@ impl ChannelSet {
 
     /// Forgets the resolution that is queued for the incoming lock at `reference`.
     pub fn withdraw_resolution(&mut self, reference: LockReference) {
-        self.touch(reference.channel).resolutions.retain(|(index, _), _| *index != reference.index);
+        let channel = self.touch(reference.channel);
+        channel.resolutions.retain(|(index, _), _| *index != reference.index);
+        channel.refundable_locks.retain(|(index, _)| *index != reference.index);
     }
 
     /// Whether channel `id` may show a lock as open that was resolved long ago.
@@ -107,12 +105,13 @@ impl ChannelSet {
     }
 }
 
-/// Checks that `lock` of `rank` may take its share of the funds and the queue of `channel`. It then
+/// Checks that `lock` of `class` and `rank` may take its share of the funds and the queue of `channel`. It then
 /// waits in the queue for a slot.
 fn check_capacity(
     channel: &Channel,
     kind: NodeKind,
     lock: &Lock,
+    class: LockClass,
     rank: u8,
 ) -> Result<(), ReleaseCause> {
     let spendable = channel.get_spendable();
@@ -126,7 +125,7 @@ fn check_capacity(
     let held_cents = unresolved.filter(is_from_source).map(|open| open.amount.0).sum();
     // A phone has so few channels that the rest of its funds would stay unused.
     let is_kiosk = kind == NodeKind::Kiosk;
-    if !has_slot(rank, channel.queued_locks.len(), MAX_QUEUED_LOCK_COUNT)
+    if !has_slot(rank, channel.count_queued_locks(class), MAX_QUEUED_LOCK_COUNT)
         || (is_kiosk
             && rank >= MIN_LIMITED_RANK
             && exceeds_share(held_cents, lock.amount.0, spendable.0))

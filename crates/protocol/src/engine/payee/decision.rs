@@ -10,6 +10,7 @@ use crate::channel::Channel;
 use crate::engine::{Defect, Scope, Services};
 use crate::limits::{MAX_LOCATOR_BYTES, OFF_LEDGER_MARGIN};
 use crate::lock::{AttemptId, Lock, LockReference, ReleaseCause};
+use crate::message::LockFingerprint;
 use crate::store::{Key, StoreError};
 use crate::terms::{Proof, Secret};
 
@@ -125,18 +126,13 @@ impl Payee {
                 self.confirm_payment(scope, receipt)?;
             }
         }
-        self.release_accepted(scope, key, None);
+        self.release_accepted(scope, key);
         Ok(())
     }
 
-    /// Releases the accepted locks of `attempt`, or of the whole payment.
-    pub(super) fn release_accepted(
-        &mut self,
-        scope: &mut Scope<'_>,
-        key: PaymentKey,
-        attempt: Option<AttemptId>,
-    ) {
-        for reference in self.list_accepted(key, attempt) {
+    /// Releases the accepted locks of the payment `key`.
+    pub(super) fn release_accepted(&mut self, scope: &mut Scope<'_>, key: PaymentKey) {
+        for reference in self.list_accepted(key, None) {
             self.set_phase(scope, reference, Phase::Releasing(ReleaseCause::Aborted));
         }
     }
@@ -147,7 +143,11 @@ impl Payee {
         key: PaymentKey,
         attempt: AttemptId,
     ) -> Result<(), StoreError> {
-        self.release_accepted(scope, key, Some(attempt));
+        for reference in self.list_accepted(key, Some(attempt)) {
+            self.set_phase(scope, reference, Phase::Releasing(ReleaseCause::Aborted));
+            let fingerprint = LockFingerprint::new(&self.locks[&reference].lock);
+            scope.channels.mark_refundable(reference, fingerprint);
+        }
         self.request_outcome(scope, key, Some(attempt))
     }
 
@@ -185,7 +185,7 @@ impl Payee {
             }
             store_record(scope, key, &IncomingRecord::Closed);
         }
-        self.release_accepted(scope, key, None);
+        self.release_accepted(scope, key);
         self.payments.entry(key).or_default().payer_locator = payer_locator;
         self.request_outcome(scope, key, None)
     }

@@ -264,6 +264,13 @@ impl Invoices {
         terms.invoice_id.is_some_and(|id| is_excluded || self.excludes_channel(scope, id, channel))
     }
 
+    /// Whether `terms` name an unfinished invoice for which the store holds the answer of `channel`. A disk image with
+    /// that answer would deny a later payment there (S12c).
+    pub fn has_answer_of(&self, scope: &Scope<'_>, terms: &Terms, channel: ChannelId) -> bool {
+        let invoice = terms.invoice_id.and_then(|id| self.unfinished.get(&id));
+        invoice.is_some_and(|it| scope.services.history_verifier.has_answered_for(channel, it.boot))
+    }
+
     /// The peers of the open channels that the invoice `id` cannot use, if it is open.
     pub fn list_excluded_peers(&self, scope: &Scope<'_>, id: InvoiceId) -> Vec<Address> {
         let is_open = self.is_open(id, scope.now.monotonic);

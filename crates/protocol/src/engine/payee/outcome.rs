@@ -144,7 +144,7 @@ impl Payee {
             false => scope.append_history(activity),
         }
         scope.services.outbox.push(Effect::Received(receipt));
-        self.release_accepted(scope, key, None);
+        self.release_accepted(scope, key);
         Ok(())
     }
 

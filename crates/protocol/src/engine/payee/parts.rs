@@ -101,7 +101,7 @@ impl Payee {
         {
             self.decide_set(scope, key, &open)?;
         } else if matches!(record, Some(IncomingRecord::Closed)) {
-            self.release_accepted(scope, key, None);
+            self.release_accepted(scope, key);
         }
         self.payments.entry(key).or_default().outcome_requests.extend(requests);
         self.answer_outcome_requests(scope, key)
@@ -207,7 +207,7 @@ impl Payee {
             self.invoices.take(scope, &terms)?;
             self.settle_parts(scope, key, parts)?;
         }
-        self.release_accepted(scope, key, None);
+        self.release_accepted(scope, key);
         Ok(())
     }
 

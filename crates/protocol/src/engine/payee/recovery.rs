@@ -2,7 +2,7 @@
 
 use super::{IncomingLock, IncomingRecord, Payee, Phase};
 use crate::channel::Resolution;
-use crate::engine::Scope;
+use crate::engine::{Defect, Scope};
 use crate::lock::{ChannelId, Lock, LockReference};
 use crate::route::RoutedLock;
 use crate::store::StoreError;
@@ -62,6 +62,22 @@ impl Payee {
             self.confirm_lock(scope, reference, terms, part, &proof)?;
         }
         Ok(())
+    }
+
+    /// Stores that later boots need not ask channel `id` about the invoices of earlier ones, once it has resumed and
+    /// holds no lock for an invoice. A lost copy of the store could settle such a lock (S12c).
+    pub fn record_channel_answer(&self, scope: &mut Scope<'_>, id: ChannelId) {
+        if !self.invoices.has_unverified_boot() || !scope.channels[id].is_resumed {
+            return;
+        }
+        let boot = Some(scope.services.history_verifier.get_current_boot());
+        let has_invoice_lock =
+            self.list_locks_on(id).iter().any(|it| self.locks[it].terms.invoice_id.is_some());
+        if (!has_invoice_lock || scope.services.config.has_defect(Defect::AnswerBesideOpenLock))
+            && scope.services.get_channel_metadata(id).answered_boot != boot
+        {
+            scope.services.edit_channel_metadata(id, |metadata| metadata.answered_boot = boot);
+        }
     }
 
     /// Stops tracking the locks of channel `id`, whose copy turned out to be old.

@@ -172,7 +172,10 @@ impl Payer {
         } else if is_closing {
             self.handle_payment_refusal(scope, id, payee_history);
         } else if !is_voucher {
-            self.refused.entry(id).or_default().extend(attempt);
+            let refused = self.refused.entry(id).or_default();
+            if attempt.is_some_and(|attempt| refused.insert(attempt)) {
+                scope.services.edit_payment_metadata(id, |it| it.refused_attempts.extend(attempt));
+            }
             self.fail_refused_payments(scope);
         }
     }

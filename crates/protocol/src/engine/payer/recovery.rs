@@ -109,9 +109,16 @@ impl Payer {
             }
             let active = self.insert_payment(scope, payment, scope.now.monotonic);
             active.parts = load_parts(scope, id)?;
-            active.channels = scope.services.get_payment_metadata(id).committed_channels;
+            let metadata = scope.services.get_payment_metadata(id);
+            active.channels = metadata.committed_channels;
             self.set_provenance(scope, id, provenance);
             self.set_status(scope, id, status);
+            if let Some(payee_state) = metadata.refusal_history {
+                self.set_refusal(scope, id, payee_state);
+            }
+            if !metadata.refused_attempts.is_empty() && provenance.failure.is_none() {
+                self.refused.insert(id, metadata.refused_attempts);
+            }
             for lock in self.list_committed(scope.services, id) {
                 scope.services.trace_loaded_commit(id, find_salted_id(scope, lock.to_id()));
             }
@@ -158,12 +165,19 @@ impl Payer {
         id: PaymentId,
         payee_state: HistoryState,
     ) {
+        if scope.services.get_payment_metadata(id).refusal_history != Some(payee_state) {
+            scope.services.edit_payment_metadata(id, |it| it.refusal_history = Some(payee_state));
+        }
+        self.set_refusal(scope, id, payee_state);
+        self.finish_failure(scope, id);
+    }
+
+    fn set_refusal(&mut self, scope: &Scope<'_>, id: PaymentId, payee_state: HistoryState) {
         let refusal = &mut self.active.get_mut(&id).expect("the payment is active").refusal;
         let deadline = refusal.map_or(scope.now.monotonic + VERIFICATION_TIMEOUT, |it| it.1);
         *refusal = Some((payee_state, deadline));
         self.deadlines.set(id, Some(deadline));
         self.failing.insert(id);
-        self.finish_failure(scope, id);
     }
 
     /// Makes final the payments that waited only for the store to be verified.

@@ -113,6 +113,8 @@ pub(in crate::engine) struct HistoryVerifier {
     arrival_boots: BTreeMap<Source, (BootIndex, BootIndex)>,
     /// The stored `superseded_boot` of each channel that has had one in this boot.
     superseded_boots: BTreeMap<ChannelId, BootIndex>,
+    /// The stored `answered_boot` of each channel that had one at its load or resume.
+    answered_boots: BTreeMap<ChannelId, BootIndex>,
     /// The peer of each private channel, which is the only node that this one can have paid there (S10i).
     private_peers: BTreeMap<ChannelId, Address>,
     /// The unresumed channels whose frozen peer has shown nothing that the store lacks.
@@ -180,6 +182,7 @@ impl HistoryVerifier {
             unverified: ids.map(|(_, id)| Source::Channel(id)).collect(),
             arrival_boots: BTreeMap::new(),
             superseded_boots: BTreeMap::new(),
+            answered_boots: BTreeMap::new(),
             private_peers: BTreeMap::new(),
             confirmed_channels: BTreeSet::new(),
             partly_confirmed_channels: BTreeSet::new(),
@@ -316,6 +319,7 @@ impl HistoryVerifier {
             self.partly_confirmed_channels.contains(id) && !includes_payments_without_invoice
                 || matches!(scope, HistoryScope::Received(_))
                     && self.superseded_boots.get(id).is_some_and(|boot| *boot <= since)
+                || matches!(scope, HistoryScope::Received(_)) && self.has_answered_for(*id, since)
                 || matches!(scope, HistoryScope::Sent(Some(payee))
                     if self.private_peers.get(id).is_some_and(|peer| *peer != payee))
         };
@@ -328,6 +332,12 @@ impl HistoryVerifier {
                 }
                 HistoryScope::Received(payer) => has_reservation(Source::Funder, payer),
             }
+    }
+
+    /// Whether the store holds the answer of channel `id` for the invoices of `invoice_boot` (S12c).
+    pub fn has_answered_for(&self, id: ChannelId, invoice_boot: BootIndex) -> bool {
+        invoice_boot > BootIndex::MIN
+            && self.answered_boots.get(&id).is_some_and(|boot| invoice_boot < *boot)
     }
 
     /// Confirms that a payment in `scope` which the store does not show was not made from the boot

@@ -88,6 +88,9 @@ struct IncomingReservation {
     /// The index of the lock on `last_hop`, if this store has it from a state that the offerer filed (V14).
     #[n(9)]
     filed_index: Option<u64>,
+    /// The funder's commit, until it is decided (S12b).
+    #[n(10)]
+    deferred_commit: Option<requests::DeferredCommit>,
     /// Whether the channel of a funding lock takes no more locks. Each boot derives it anew.
     #[cbor(skip)]
     is_last_hop_closing: bool,
@@ -309,7 +312,10 @@ impl Beneficiary {
                 payee.set_voucher_hold(&offer.to_terms(&reservation.condition), true);
             }
         }
-        let mut beneficiary = Self { reservations, ..Self::default() };
+        let deferred_requests = (reservations.iter())
+            .filter_map(|it| Some((it.get_key(), it.build_deferred_message()?)))
+            .collect();
+        let mut beneficiary = Self { reservations, deferred_requests, ..Self::default() };
         for key in routable_keys {
             beneficiary.retransmit(scope.services, key);
         }
@@ -413,6 +419,7 @@ impl Beneficiary {
             refused: Vec::new(),
             provisional_voucher: None,
             filed_index: (step == FundingStep::Recovered && !is_in_copy).then_some(location.index),
+            deferred_commit: None,
             is_last_hop_closing: false,
         });
         let (funder, mut sources) = (condition.funder.to_address(), Vec::new());

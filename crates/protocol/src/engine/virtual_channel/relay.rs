@@ -57,7 +57,7 @@ fn reconcile_lock(scope: &mut Scope<'_>, location: LockReference) {
     }
     let is_uncommitted = (scope.channels.iter_with(peer))
         .any(|next| next.iter_uncommitted_funding_locks().any(|other| is_forward(other)));
-    if !is_uncommitted && prove_absence(scope, location.channel, peer, (&lock.condition).into()) {
+    if !is_uncommitted && prove_absence(scope, location, peer, (&lock.condition).into()) {
         refuse_lock(scope, location, &lock, ReleaseCause::Restarted);
     }
 }
@@ -94,6 +94,7 @@ pub(super) fn refuse_lock(
 ) {
     let reason = lock.as_reports().create_report(&scope.services.identity, cause);
     scope.channels.end_funding_lock(location, &lock.condition, None, Some(reason));
+    scope.channels.mark_refundable(location, (&lock.condition).into());
 }
 
 /// Gives the incoming lock of `outgoing` its claim, and ends it if `outgoing` has ended.
@@ -101,6 +102,10 @@ fn pass_upstream(scope: &mut Scope<'_>, outgoing: &FundingEntry, reason: Option<
     let Some(location) = outgoing.lock.get_reference(&scope.services.identity) else { return };
     let (condition, config) = (&outgoing.lock.condition, &scope.services.config);
     let claim = outgoing.claim.clone();
+    // Only a lock with a claim stays in the next channel's state.
+    if outgoing.is_ended && claim.is_none() {
+        scope.channels.mark_refundable(location, condition.into());
+    }
     if outgoing.is_ended || claim.is_some() && config.has_defect(Defect::EndOnRedeem) {
         let claim = claim.filter(|_| !config.has_defect(Defect::EndWithoutClaim));
         scope.channels.end_funding_lock(location, condition, claim, reason);

@@ -27,9 +27,10 @@ impl Scope<'_> {
         if !channel.is_resumed && ranks.is_some_and(|ranks| channel.has_newer_signature(ranks)) {
             self.services.record_history_loss(source);
         }
-        let has_ended =
-            channel.is_closed() && self.services.get_channel_metadata(id).is_end_verified;
+        let metadata = self.services.get_channel_metadata(id);
+        let has_ended = channel.is_closed() && metadata.is_end_verified;
         let history_verifier = &mut self.services.history_verifier;
+        history_verifier.answered_boots.extend(metadata.answered_boot.map(|boot| (id, boot)));
         history_verifier.assign_position(id);
         if channel.copy.opening.is_private {
             history_verifier.private_peers.insert(id, channel.peer_address);

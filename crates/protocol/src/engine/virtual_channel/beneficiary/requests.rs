@@ -1,6 +1,7 @@
 //! How the beneficiary answers a funder's message (V3, V4, V7, V13).
 
 use meshpay_base::Address;
+use minicbor::{Decode, Encode};
 
 use super::{Beneficiary, IncomingReservation};
 use crate::amount::Amount;
@@ -12,7 +13,7 @@ use crate::funding::OpenedCondition;
 use crate::keys::NodeKey;
 use crate::message::{
     BeneficiaryMessage, BeneficiaryStatus, CompactCondition, FunderMessage, FunderRequest,
-    HighestClaim, Message, VoucherDecision, VoucherOffer,
+    HighestClaim, Message, VoucherCommit, VoucherDecision, VoucherOffer,
 };
 use crate::reservation::ReservationKey;
 use crate::state::BootNonce;
@@ -27,6 +28,48 @@ pub(super) enum Reaction {
     /// Its offer is accepted, or its close without a commit is done.
     Accepted,
     Decided(VoucherDecision),
+}
+
+/// A commit that waits for a last hop, a claim or the ledger. Its funder may not return (S12b).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+pub(super) struct DeferredCommit {
+    #[n(0)]
+    commit: VoucherCommit,
+    /// Whether it came with the funder's request to close.
+    #[n(1)]
+    is_close: bool,
+}
+
+impl IncomingReservation {
+    /// Builds the message that repeats the stored commit. It answers no query, like any delayed message.
+    pub(super) fn build_deferred_message(&self) -> Option<FunderMessage> {
+        let DeferredCommit { commit, is_close } = self.deferred_commit.clone()?;
+        Some(FunderMessage {
+            condition: CompactCondition::new(&self.condition),
+            last_hop: None,
+            claim: HighestClaim::Total(Amount::ZERO),
+            aborted: Vec::new(),
+            request: Some(match is_close {
+                true => FunderRequest::Close(Some(commit)),
+                false => FunderRequest::Commit(commit),
+            }),
+            echo: None,
+            has_query: false,
+        })
+    }
+
+    /// Keeps the commit in `request` while it waits, and removes it once `reaction` decides it.
+    fn update_deferred_commit(&mut self, request: &FunderRequest, reaction: &Reaction) {
+        let Some(commit) = request.get_commit() else { return };
+        match reaction {
+            Reaction::Waiting => {
+                let is_close = matches!(request, FunderRequest::Close(_));
+                self.deferred_commit = Some(DeferredCommit { commit: commit.clone(), is_close });
+            }
+            Reaction::Decided(_) => _ = self.deferred_commit.take_if(|it| it.commit == *commit),
+            Reaction::Accepted | Reaction::Ignored => {}
+        }
+    }
 }
 
 impl Beneficiary {
@@ -154,6 +197,9 @@ impl Beneficiary {
             }
             Reaction::Accepted | Reaction::Decided(_) => drop(self.deferred_requests.remove(&key)),
             Reaction::Ignored => {}
+        }
+        if let Some(request) = &message.request {
+            new.update_deferred_commit(request, &reaction);
         }
         let is_fresh = message.echo == Some(scope.services.boot_nonce)
             || scope.services.config.has_defect(Defect::IgnoreFunderEcho);
