@@ -19,7 +19,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use meshpay_base::NodeKind;
 use meshpay_ledger::Client;
 use meshpay_ledger::limits::MAX_AGREEMENT_COUNT;
-use meshpay_ledger::provision::{ChannelPlan, Town};
+use meshpay_ledger::provision::{ChannelPlan, Town, build_channel_credits};
 use meshpay_ledger::wire::Deposit;
 use meshpay_platform::directory::{
     check_owner, create_private_directory, restrict_homes_directory,
@@ -30,7 +30,7 @@ use meshpay_protocol::{Amount, Identity};
 use meshpay_runtime::Config;
 use rayon::prelude::*;
 
-use self::grants::{Custody, Grants, build_opening, derive_deposit_id, iter_channel_credits};
+use self::grants::{Custody, Grants, build_opening, derive_deposit_id};
 use self::lock::{create_homes_lock, lock_homes, lock_ledger_key};
 use self::members::{describe_gaps, list_changed_members, store_members};
 use self::register::Register;
@@ -205,7 +205,7 @@ async fn fund_accounts(
         let account = wallet.contact.key;
         Deposit { id: derive_deposit_id(account), account, amount: member.funds }
     });
-    let credits = funds.chain(planned.iter().flat_map(iter_channel_credits));
+    let credits = funds.chain(planned.iter().flat_map(build_channel_credits));
     let deposits =
         stream::iter(credits.filter(|it| it.amount > Amount::ZERO)).map(async |deposit| {
             client.deposit(operator, deposit).await.map(drop).with_context(|| {

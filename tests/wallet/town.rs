@@ -5,5 +5,6 @@ pub mod fixture;
 mod join;
 mod page;
 mod plan;
+mod recovery;
 mod runbook;
 pub mod status;

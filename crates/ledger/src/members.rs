@@ -128,7 +128,12 @@ impl LedgerState {
     pub(crate) fn record_readiness(&mut self, request: &Signed<SyncRequest>) {
         let (key, time) = (request.signer, self.time);
         let Some(readiness) = find_readiness(&request.body.actions) else { return };
-        let revision_number = request.body.revision.as_ref().map_or(0, |it| it.body.number);
+        // The number of a lost revision can exceed those of all later ones, so it counts as the recovery's start.
+        let revision_number = match request.body.revision.as_ref().map(|it| &it.body) {
+            Some(revision) if self.has_revision(revision) => revision.number,
+            Some(_) => self.get_recovery().map_or(0, |it| it.last_revision_number + 1),
+            None => 0,
+        };
         let is_new = self.members.reports.get(&key).is_none_or(|old| {
             old.revision_number < revision_number
                 && (old.readiness != readiness || old.time + REPORT_INTERVAL <= time)

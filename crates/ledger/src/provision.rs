@@ -1,4 +1,4 @@
-//! Opens the channels of a whole town, for simulations, clusters and tests.
+//! Opens the channels of a whole town, for rosters, simulations, clusters and tests.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +10,7 @@ use meshpay_protocol::{Amount, Identity, NodeKey};
 use rayon::prelude::*;
 
 use crate::limits::MAX_AGREEMENT_COUNT;
-use crate::wire::Provisioned;
+use crate::wire::{Deposit, DepositId, Provisioned};
 use crate::{Client, ClientError, Ledger, RequestError};
 
 /// The key seed of node `node_index` in the run with `run_seed`. Anyone can compute it, so it suits
@@ -28,6 +28,21 @@ pub fn derive_ledger_seed(run_seed: u64) -> [u8; 32] {
 pub fn derive_identities(run_seed: u64, node_count: u32) -> Vec<Identity> {
     let indices = (0..node_count).into_par_iter();
     indices.map(|index| Identity::from_seed(&derive_node_seed(run_seed, index))).collect()
+}
+
+/// A roster credits `account` once with its deposit for a planned channel with `peer`, under this id.
+pub fn derive_channel_deposit_id(account: NodeKey, peer: NodeKey) -> DepositId {
+    DepositId(hash("roster-channel-deposit", &(account, peer)).truncate())
+}
+
+/// The credits from which the ends of the planned channel `opening` pay their deposits.
+pub fn build_channel_credits(opening: &Opening) -> [Deposit; 2] {
+    let [first, second] = opening.parties;
+    [(first, second), (second, first)].map(|(own, peer)| Deposit {
+        id: derive_channel_deposit_id(own.key, peer.key),
+        account: own.key,
+        amount: own.deposit,
+    })
 }
 
 /// One channel of a [`Town`].

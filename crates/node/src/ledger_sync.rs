@@ -458,9 +458,10 @@ impl LedgerSync {
                 return Ok((SyncResult::Applied, None));
             }
             Ok(()) => {
-                self.mismatch = engine.is_restored().then(|| {
-                    format!("ledger {} has no account for this restored wallet", signed.signer)
-                });
+                self.mismatch =
+                    (engine.is_restored() && signed.body.balance.is_none()).then(|| {
+                        format!("ledger {} has no account for this restored wallet", signed.signer)
+                    });
                 self.follow_view(engine, context.now.monotonic, sync, &signed.body);
                 if enrollment.handle_view(engine, &signed.body) {
                     self.request_sync(context.now.monotonic);

@@ -5,10 +5,10 @@ use std::collections::{HashMap, HashSet};
 use anyhow::ensure;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshpay_base::Address;
-use meshpay_ledger::provision::ChannelPlan;
+use meshpay_ledger::provision::{ChannelPlan, build_channel_credits, derive_channel_deposit_id};
 use meshpay_ledger::wire::recovery::RecoveryCommand;
-use meshpay_ledger::wire::{Cause, Command, Deposit, DepositId, Reply, members};
-use meshpay_ledger::{Client, ClientError};
+use meshpay_ledger::wire::{Cause, Command, DepositId, Reply, members};
+use meshpay_ledger::{Client, ClientError, RequestError};
 use meshpay_protocol::codec::hash;
 use meshpay_protocol::ledger::LedgerStatus;
 use meshpay_protocol::limits::MAX_CHANNEL_COUNT;
@@ -23,21 +23,6 @@ use super::wallets::Wallet;
 /// A roster funds each account once, under this id.
 pub fn derive_deposit_id(account: NodeKey) -> DepositId {
     DepositId(hash("roster-deposit", &account).truncate())
-}
-
-/// A roster credits `account` once with its deposit for a planned channel with `peer`, under this id.
-fn derive_channel_deposit_id(account: NodeKey, peer: NodeKey) -> DepositId {
-    DepositId(hash("roster-channel-deposit", &(account, peer)).truncate())
-}
-
-/// The credits from which the ends of the planned channel `opening` pay their deposits.
-pub fn iter_channel_credits(opening: &Opening) -> impl Iterator<Item = Deposit> + use<> {
-    let [first, second] = opening.parties;
-    [(first, second), (second, first)].into_iter().map(|(own, peer)| Deposit {
-        id: derive_channel_deposit_id(own.key, peer.key),
-        account: own.key,
-        amount: own.deposit,
-    })
 }
 
 /// The keys of a channel's ends, in ascending order.
@@ -82,7 +67,7 @@ pub struct Grants {
     addresses: HashSet<Address>,
     /// The channels that rosters have opened. Each is only in the statements of its ends with a deposit.
     roster_channels: HashSet<ChannelId>,
-    /// The other channels that the ledger has booked since the start of its last recovery. They include
+    /// The other channels that the ledger has booked since the start of its first recovery. They include
     /// the planned ones of a lost roster, whose deposits have left the accounts without their credits.
     recovered_channels: HashSet<ChannelId>,
     pub members: HashMap<NodeKey, members::Member>,
@@ -94,7 +79,11 @@ impl Grants {
         let Reply::Recovery(recovery) = client.send_command(operator, command).await? else {
             return Err(ClientError::UnexpectedReply);
         };
-        let recovery_time = recovery.map(|status| status.start_time);
+        // A ledger without accounts would accept the credits, although its channels are yet to return.
+        if recovery.as_ref().is_some_and(|status| status.is_recovering) {
+            return Err(ClientError::Rejected(RequestError::Recovering));
+        }
+        let recovery_time = recovery.map(|status| status.first_start_time);
         let requests = stream::iter(client.list_accounts(operator).await?).map(async |account| {
             let statement = client.get_statement(operator, account.key).await?;
             let list = client.get_channel_list(operator, account.key).await?;
@@ -145,7 +134,9 @@ impl Grants {
 
     /// Whether an earlier roster has planned `opening`, so that its deposits go to the accounts.
     fn is_planned(&self, opening: &Opening) -> bool {
-        iter_channel_credits(opening).any(|it| self.find_credit(it.account, it.id).is_some())
+        build_channel_credits(opening)
+            .iter()
+            .any(|it| self.find_credit(it.account, it.id).is_some())
             || self.recovered_channels.contains(&opening.to_channel_id())
     }
 
@@ -180,7 +171,7 @@ impl Grants {
         let listed =
             Vec::from_iter(roster.channels.iter().map(|plan| build_opening(plan, wallets)));
         let openings = self.members.values().flat_map(|member| &member.openings).chain(&listed);
-        let explained_ids: HashSet<_> = (openings.flat_map(iter_channel_credits).map(|it| it.id))
+        let explained_ids: HashSet<_> = (openings.flat_map(build_channel_credits).map(|it| it.id))
             .chain(self.accounts.keys().copied().map(derive_deposit_id))
             .collect();
         let peers: HashSet<_> = self.accounts.keys().chain(self.members.keys()).collect();
@@ -305,9 +296,8 @@ impl Grants {
         let planned =
             self.members.get(&opening.parties[0].key).into_iter().flat_map(|it| &it.openings);
         let mut planned = planned.filter(|it| it.find_side(&opening.parties[1].key).is_some());
-        let credits = iter_channel_credits(&opening)
+        let credits = build_channel_credits(&opening)
             .map(|it| (it.amount, self.find_credit(it.account, it.id)));
-        let credits = Vec::from_iter(credits);
         ensure!(
             planned.all(|it| *it == opening)
                 && credits.iter().all(|(new, old)| old.is_none_or(|old| old == *new)),
@@ -326,6 +316,10 @@ impl Grants {
                 *earlier == opening,
                 "a roster has opened the channel of {name:?} with {peer:?} with other deposits"
             );
+            return Ok(Amount::ZERO);
+        }
+        // The adoption of a statement has created what an interrupted run had not credited.
+        if self.is_from_roster(&opening) {
             return Ok(Amount::ZERO);
         }
         Ok(credits.into_iter().filter(|(_, old)| old.is_none()).map(|(new, _)| new).sum())

@@ -34,7 +34,7 @@ impl LedgerState {
             let opening = &certificate.body.opening;
             if !self.has_channel(opening) {
                 self.check_opening(opening).map_err(reject)?;
-                self.provision_deposits(opening)?;
+                self.provision_deposits(opening, opening.parties.map(|party| party.deposit))?;
                 self.fund_channel(certificate.clone());
             }
             certificates.push(self.channels[&opening.to_channel_id()].certificate.clone());
@@ -46,16 +46,16 @@ impl LedgerState {
         Ok(Provisioned { time: self.time, certificates, credentials })
     }
 
-    /// Credits each party of `opening` with its deposit, as the operator's new money.
-    pub(crate) fn provision_deposits(&mut self, opening: &Opening) -> Result<(), RequestError> {
-        self.increase_supply(opening.sum_deposits())?;
-        for party in &opening.parties {
+    /// Credits each party of `opening` with its element of `amounts`, as the operator's new money.
+    pub(crate) fn provision_deposits(
+        &mut self,
+        opening: &Opening,
+        amounts: [Amount; 2],
+    ) -> Result<(), RequestError> {
+        self.increase_supply(amounts.into_iter().sum())?;
+        for (party, amount) in opening.parties.iter().zip(amounts) {
             self.enroll_key(party.key);
-            self.credit_account(
-                party.key,
-                party.deposit,
-                Cause::Provision(opening.to_channel_id()),
-            );
+            self.credit_account(party.key, amount, Cause::Provision(opening.to_channel_id()));
         }
         Ok(())
     }

@@ -15,8 +15,9 @@ use meshpay_protocol::{Amount, ChannelId, Defect, NodeKey};
 use minicbor::{Decode, Encode};
 
 use crate::disputes::dispute::collect_refills;
-use crate::error::RecoveryError;
+use crate::error::{RecoveryError, RequestError};
 use crate::limits::MAX_ACTION_COUNT;
+use crate::provision::build_channel_credits;
 use crate::records::{Channel, RecordKey, Stage};
 use crate::state::LedgerState;
 use crate::wire::Cause;
@@ -226,7 +227,7 @@ impl LedgerState {
         if self.find_effect(&statement).is_some() {
             if !self.channels.contains_key(&channel) {
                 if statement.certificate.is_provisioned() {
-                    self.provision_deposits(opening)
+                    self.provision_lost_deposits(opening)
                         .map_err(|_| RecoveryError::ImpossibleChannel(channel))?;
                 }
                 self.fund_channel(statement.certificate.clone());
@@ -238,6 +239,28 @@ impl LedgerState {
             }
         }
         self.decide_statement(id);
+        Ok(())
+    }
+
+    /// Creates the deposits of a roster's lost channel. A repeat of that roster credits them too if it lacks a key
+    /// and finds no channel, so both use one deposit id, and the later one adds nothing (X4a).
+    fn provision_lost_deposits(&mut self, opening: &Opening) -> Result<(), RequestError> {
+        // A roster has only a pair's first channel.
+        if opening.generation > 0 || self.experiments.has_defect(Defect::ProvisionCreditedDeposit) {
+            return self.provision_deposits(opening, opening.parties.map(|party| party.deposit));
+        }
+        let credits = build_channel_credits(opening);
+        let missing_amounts = credits.map(|credit| {
+            let earlier = self.deposits.get(&credit.id).map(|it| it.amount);
+            credit.amount.saturating_sub(earlier.unwrap_or_default())
+        });
+        self.provision_deposits(opening, missing_amounts)?;
+        for credit in credits {
+            if credit.amount > Amount::ZERO && !self.deposits.contains_key(&credit.id) {
+                self.deposits.insert(credit.id, credit);
+                self.mark_changed(RecordKey::Deposit(credit.id));
+            }
+        }
         Ok(())
     }
 

@@ -37,6 +37,7 @@ impl LedgerState {
             is_recovering: self.is_recovering(),
             records_time: recovery.records_time,
             start_time: recovery.start_time,
+            first_start_time: self.recoveries.values().map(|it| it.start_time).min()?,
             lost_run_count: recovery.lost_run_ids.len(),
             unheard_accounts: self.list_unheard_accounts(),
             incomplete_accounts: incomplete.map(|(account, _)| *account).collect(),

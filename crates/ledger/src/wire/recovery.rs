@@ -62,6 +62,8 @@ pub struct RecoveryStatus {
     /// Any change from this time on may be lost. A missing revision can move it back.
     pub records_time: Timestamp,
     pub start_time: Timestamp,
+    /// The start of the ledger's first recovery. It has adopted no statement before.
+    pub first_start_time: Timestamp,
     /// The runs of the ledger that have confirmed changes which the records lack.
     pub lost_run_count: usize,
     /// The accounts that have not returned their statements. They cannot withdraw.

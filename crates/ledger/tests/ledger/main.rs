@@ -6,6 +6,7 @@ mod downtime;
 mod fixture;
 mod funding;
 mod hub;
+mod lost_roster;
 mod members;
 mod open;
 mod properties;

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use meshpay_ledger::wire::members::{Member, ReadinessReport};
+use meshpay_ledger::wire::recovery::RecoveryStep;
 use meshpay_ledger::wire::{Command, Reply};
 use meshpay_ledger::{Ledger, RequestError};
 use meshpay_protocol::ledger::{AccountView, Action, Signed, SyncNonce, SyncRequest};
 use meshpay_protocol::town::{Readiness, Role};
 use meshpay_protocol::{Amount, Identity};
 
-use crate::fixture::{START, build_opening, create_identity, sign_sync_request};
+use crate::fixture::{START, build_deposit, build_opening, create_identity, sign_sync_request};
 
 fn build_member(identity: &Identity) -> Member {
     let (key, name, daily_takings) = (identity.key(), "ana".to_owned(), Amount::ZERO);
@@ -60,6 +61,40 @@ fn replayed_sync_neither_renews_a_report_nor_undoes_a_later_one() {
         ledger.handle_sync_request(START + Duration::from_secs(3600), &replay).unwrap();
         let report = get_report(&mut ledger);
         assert_eq!((report.time, report.readiness.can_receive), (START, false));
+    }
+}
+
+#[test]
+fn every_report_after_a_recovery_is_stored_however_many_changes_were_lost() {
+    for lost_change_count in [0, 1, 2, 50] {
+        let (mut ledger, ana) = (create_ledger(), create_identity(1));
+        ledger.apply_command(Command::SetMembers(vec![build_member(&ana)])).unwrap();
+        let mut view =
+            ledger.handle_sync_request(START, &sign_sync_request(&ana, Vec::new())).unwrap().body;
+        let membership_digest = view.membership.as_ref().unwrap().to_digest();
+        let mut assert_stored = |ledger: &mut Ledger, percent| {
+            let fill_percent = Some(percent);
+            let readiness = Readiness {
+                membership_digest,
+                reserved_until: None,
+                can_receive: true,
+                fill_percent,
+            };
+            let request =
+                SyncRequest::new(SyncNonce([0; 16]), vec![Action::ReportReadiness(readiness)]);
+            let request = SyncRequest { revision: view.revision.take(), ..request };
+            view = ledger.handle_sync_request(START, &Signed::sign(&ana, request)).unwrap().body;
+            assert_eq!(get_report(ledger).readiness, readiness, "{lost_change_count} are lost");
+        };
+        assert_stored(&mut ledger, 0);
+        let mut backup = ledger.clone();
+        for id in 0..lost_change_count {
+            ledger.deposit(build_deposit(id, &ana, 1)).unwrap();
+        }
+        assert_stored(&mut ledger, 10);
+        backup.start_recovery(START, 2);
+        backup.apply_recovery_step(RecoveryStep::End { skips_unheard: true }).unwrap();
+        [20, 30, 40].into_iter().for_each(|percent| assert_stored(&mut backup, percent));
     }
 }
 

@@ -203,6 +203,8 @@ pub enum Defect {
     NoRefillOffer,
     /// The ledger rejects a state that lacks a refill.
     RejectStateBeforeRefill,
+    /// The adoption of a roster's channel creates its deposits, although a repeat of the roster has credited them.
+    ProvisionCreditedDeposit,
     /// The ledger splits a refill that the deciding state lacks between both ends.
     ShareUnappliedRefill,
     /// Neither a node nor its submission returns a refill that the ledger has lost.

@@ -1,0 +1,13 @@
+# The ledger ignored the wallets' reports after a recovery
+
+**Found by:** a tester of the operator's tools.
+
+**Symptom:** `town check` called a resident ready who had closed her only reservation and synced.
+
+**Cause:** A report counts only with a higher revision number than the stored one, which stops replays. The first sync after a recovery presents a revision of the lost records, whose number the restored ledger reaches only much later.
+
+**Fix:** A revision that the records lack counts as the start of the last recovery. Skipping such a report lost: a single `channel sync` would leave the backup's report in place.
+
+**Cost:** None.
+
+**Tests:** `every_report_after_a_recovery_is_stored_however_many_changes_were_lost`.
