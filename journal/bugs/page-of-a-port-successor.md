@@ -18,7 +18,14 @@ The new page takes that state only after the node has accepted the link's token,
 | Socket activation. | It protects only a service under systemd. |
 | A page from `file://`. | Confined browsers cannot read the home, and all such pages share their storage in Chromium. |
 
-**Cost.** A bookmark does not outlive the node's process, nor does a page that is reloaded while the node is down: both need a new link, and the page then lacks its language and the names of unsaved payees.
+**A tester of this fix** found two thefts and two regressions in its first form.
+
+- The node proved any challenge, also one with line feeds, which shifted the fields of the MAC. A process at the API's port so got a proof for its own address, and the open page took the live token there. The challenge is now 16 bytes, the page checks the address's form, and the token covers the address.
+- A browser still stored the token of 0.5 at the API's address. The first start after the upgrade now replaces `api.token`. A new port would not do, since that key signs for any address.
+- A node that ended again during the page's move stranded the page. It now waits for three answers of one process, and loads once. An end in that one load still needs a new link.
+- A moved page may play no sound before a tap, and now says so.
+
+**Cost.** A program that keeps a copy of `api.token` must read it again after the upgrade. A bookmark does not outlive the node's process, nor does a page that is reloaded while the node is down: both need a new link, and the page then lacks its language and the names of unsaved payees.
 An open page reloads itself after a restart, and makes one more request a second. A node has one more listening socket.
 A till's link is unchanged, since it cannot spend.
 

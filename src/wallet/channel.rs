@@ -58,7 +58,7 @@ struct CloseArgs {
     /// Close every channel, and withdraw your proposals
     #[arg(long, conflicts_with = "id")]
     all: bool,
-    /// Close even if the peer never agrees. The ledger then pays after 30 days, or 31 with open locks
+    /// Close even if the peer never agrees. The ledger then pays after 30 days, or 31 with open locks, and up to 30 more if the peer syncs late
     #[arg(long)]
     force: bool,
     /// Force the close of a channel that has not resumed, whose stored state may be old
@@ -194,7 +194,7 @@ fn describe_close(channel: &Channel, force: bool) -> String {
         (ChannelPhase::Disputed, _) => "is in its dispute window",
         (_, true) => {
             "is closing; the ledger pays it out once the peer has agreed, or else 30 days after \
-             the node's next ledger sync (31 if a lock is open)"
+             the node's next ledger sync (31 if a lock is open, and up to 30 more if the peer syncs late)"
         }
         (_, false) => "is closing; the ledger pays it out once the peer has agreed",
     };

@@ -157,7 +157,7 @@ pub(super) async fn show_page_link(context: &Context, args: LinkArgs) -> anyhow:
     let (address, fragment, permission) = match args.till {
         None => {
             let (address, token) = client.locate_page().await?;
-            (address, format!("token={token}"), "spend your money, until the node stops")
+            (address, format!("token={token}"), "spend your money")
         }
         Some(name) => {
             let tokens = TokenFile::new(&home).list_tokens()?;

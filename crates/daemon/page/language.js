@@ -6,11 +6,14 @@ const LANGUAGE_KEY = "language";
 /** Each language that has a catalog, by its own name. */
 const LANGUAGE_NAMES = { en: "English", es: "Español" };
 
-/** The language that the user has chosen, or else the browser's first one that has a catalog. */
-export const language =
-  [localStorage.getItem(LANGUAGE_KEY), ...navigator.languages.map((tag) => tag.split("-")[0])].find(
-    (code) => code && Object.hasOwn(LANGUAGE_NAMES, code),
-  ) ?? "en";
+/** Returns the language that the user has chosen, or else the browser's first one that has a catalog. */
+export function selectLanguage() {
+  const preferred = navigator.languages.map((tag) => tag.split("-")[0]);
+  const codes = [localStorage.getItem(LANGUAGE_KEY), ...preferred];
+  return codes.find((code) => code && Object.hasOwn(LANGUAGE_NAMES, code)) ?? "en";
+}
+
+export const language = selectLanguage();
 
 /** @type {Record<string, string | undefined>} */
 const catalog = await (await fetch(`/locales/${language}.json`)).json();

@@ -3,7 +3,7 @@
 import { showBalance } from "./balance.js";
 import { showChannels } from "./channels.js";
 import { showHistory } from "./history.js";
-import { translate, translateDocument } from "./language.js";
+import { language, selectLanguage, translate, translateDocument } from "./language.js";
 import { followNode, importState } from "./origin.js";
 import { showPay } from "./pay.js";
 import { loadPayees } from "./payees.js";
@@ -44,8 +44,8 @@ function showCurrentTab(isReload) {
   });
 }
 
-if (await importState()) {
-  // The language is chosen when the scripts load.
+await importState();
+if (selectLanguage() !== language) {
   location.reload();
 } else {
   translateDocument();

@@ -14,8 +14,12 @@ import {
 
 const KEY_PATH = "/page/key";
 const STATE_PARAMETER = "state";
+const ADDRESS_PATTERN = /^127(\.\d+){3}:\d+$/;
+/** A move loses the key until the new page has loaded, so it waits for a process that keeps running. */
+const MIN_ANSWER_COUNT = 3;
 
 /** @typedef {{ key: CryptoKey, apiAddress: string }} PageKey */
+/** @typedef {{ address: string, nonce: string }} PageLocation */
 
 /** Returns the answer to a request for the page's key, or null if the node gives none. */
 function requestKey() {
@@ -25,14 +29,14 @@ function requestKey() {
 }
 
 /**
- * Stores the state that the page at the previous address has put in the link, and returns whether
- * there was any. The state can repeat a payment, so the node must first accept the link's token.
+ * Stores the state that the page at the previous address has put in the link. The
+ * state can repeat a payment, so the node must first accept the link's token.
  */
 export async function importState() {
   const parameters = new URLSearchParams(location.hash.slice(1));
   const state = parameters.get(STATE_PARAMETER);
   if (!state || !parameters.get("token")) {
-    return false;
+    return;
   }
   adoptToken();
   if ((await requestKey())?.ok) {
@@ -41,31 +45,43 @@ export async function importState() {
     Object.assign(sessionStorage, session);
     history.replaceState(null, "", fragment);
   }
-  return true;
 }
 
 /**
- * Leaves for the page of another process of the node, if one has proved itself.
+ * Returns where another process of the node serves the page, if one has proved that.
  * @param {PageKey} pageKey
+ * @returns {Promise<PageLocation | undefined>}
  */
-async function moveToNode({ key, apiAddress }) {
+async function locateNode({ key, apiAddress }) {
   const challenge = createRandomId();
   const response = await fetch(`http://${apiAddress}/page/location?challenge=${challenge}`);
   const { address, nonce, proof } = await response.json();
-  const isProven = proof === (await computeMac(key, ["location", address, nonce, challenge]));
-  if (!isProven || new URL(`http://${address}`).origin === location.origin) {
-    return;
-  }
-  const token = await computeMac(key, ["token", nonce]);
+  const isProven =
+    ADDRESS_PATTERN.test(address) &&
+    proof === (await computeMac(key, ["location", address, nonce, challenge]));
+  return isProven && address !== location.host ? { address, nonce } : undefined;
+}
+
+/**
+ * @param {PageKey} pageKey
+ * @param {PageLocation} pageLocation
+ */
+async function moveToNode({ key }, { address, nonce }) {
+  const token = await computeMac(key, ["token", address, nonce]);
   const state = { local: localStorage, session: sessionStorage, fragment: location.hash };
   const parameters = new URLSearchParams({ token, [STATE_PARAMETER]: JSON.stringify(state) });
   location.replace(`http://${address}/#${parameters}`);
 }
 
-/** Fetches the page's key, and from then on follows the node whenever it stops answering here. */
+/**
+ * Fetches the page's key, and from then on follows the node whenever it stops answering here. Call
+ * it after the last script has loaded: the key's arrival shows that the node has served them all.
+ */
 export async function followNode() {
   /** @type {PageKey | undefined} */
   let pageKey;
+  /** @type {(string | undefined)[]} */
+  let addresses = [];
   for (const { signal } = new AbortController(); ; await sleep(signal)) {
     const response = isTill() ? null : await requestKey();
     const body = await response?.json().catch(() => null);
@@ -77,7 +93,11 @@ export async function followNode() {
     if (response?.ok && body) {
       pageKey ??= { key: await importKey(body.key), apiAddress: body.api_address };
     } else if (pageKey) {
-      await moveToNode(pageKey).catch(() => {});
+      const next = await locateNode(pageKey).catch(() => undefined);
+      addresses = [...addresses.filter((address) => address === next?.address), next?.address];
+      if (next && addresses.length >= MIN_ANSWER_COUNT) {
+        await moveToNode(pageKey, next);
+      }
     }
   }
 }

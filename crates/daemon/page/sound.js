@@ -1,5 +1,8 @@
 // The till's sound, which tells the vendor of a payment without a look at the screen.
 
+import { createElement } from "./dom.js";
+import { translate } from "./language.js";
+
 const TONE_FREQUENCIES_HZ = [880, 1319];
 const TONE_DURATION_S = 0.16;
 
@@ -22,6 +25,19 @@ export function playSaleSound() {
     oscillator.connect(volume).connect(audio.destination);
     oscillator.start(startTimeS);
     oscillator.stop(startTimeS + 2 * TONE_DURATION_S);
+  }
+}
+
+/**
+ * Says below `root` that the till is silent, if the page has loaded and has had no tap since.
+ * @param {HTMLElement} root
+ */
+export function requestTap(root) {
+  if (navigator.userActivation?.hasBeenActive === false && !document.getElementById("silence")) {
+    const notice = createElement("p", { className: "muted" }, translate("till.silent"));
+    notice.id = "silence";
+    root.parentElement?.after(notice);
+    addEventListener("click", () => notice.remove(), { once: true });
   }
 }
 

@@ -20,7 +20,7 @@ import { formatShortAddress } from "./payees.js";
 import { invoiceTracker } from "./results.js";
 import { showScreen } from "./screen.js";
 import { isTill } from "./signature.js";
-import { enableSound, playSaleSound } from "./sound.js";
+import { enableSound, playSaleSound, requestTap } from "./sound.js";
 
 const UNFINISHED_INVOICES_PATH = "/v1/invoices?is_unfinished=true&limit=1000";
 const SEARCH_INTERVAL_MS = 10_000;
@@ -37,6 +37,7 @@ const STATUS_LABELS = {
 /** @type {Tab} */
 export function showTill(root, signal, isReload) {
   root.addEventListener("click", enableSound);
+  requestTap(root);
   const id = findStoredInvoiceId(isReload);
   return id ? followInvoice(root, signal, id, leaveInvoice) : showInvoiceForm(root, signal);
 }

@@ -20,8 +20,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
-use crate::page_key::{LOCATION_PATH, PageKey, PageLocation};
-use crate::signature::{NONCE_HEADER, PROOF_HEADER, Signer, create_nonce};
+use crate::page_key::{Challenge, LOCATION_PATH, PageKey, PageLocation};
+use crate::signature::{NONCE_HEADER, PROOF_HEADER, Signer};
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a request without an effect is repeated while the node is at a limit.
@@ -173,8 +173,10 @@ impl Client {
 
     /// Returns the address and the token of the owner's page. Both end with the node's process.
     pub async fn locate_page(&self) -> Result<(SocketAddr, String), ClientError> {
-        let (api_address, challenge) = (self.verify_address().await?, create_nonce());
-        let uri = format!("http://{api_address}{LOCATION_PATH}?challenge={challenge}");
+        let (api_address, challenge): (_, Challenge) =
+            (self.verify_address().await?, rand::random());
+        let uri =
+            format!("http://{api_address}{LOCATION_PATH}?challenge={}", hex::encode(challenge));
         let request = self.http.get(uri.parse().expect("the challenge is hexadecimal"));
         let read_location = async {
             read_json(request.await.map_err(|_| self.report_not_running())?.into_body()).await
@@ -183,11 +185,11 @@ impl Client {
         let PageLocation { address, nonce, proof } =
             result.map_err(|_| self.report_not_running())??;
         let key = PageKey::derive(&self.home.read_token()?);
-        if proof != key.compute_proof(&challenge, address, &nonce) {
+        if proof != key.compute_proof(challenge, address, &nonce) {
             let message = format!("the server at {api_address} is not this wallet's node");
             return Err(ClientError::NotRunning(message));
         }
-        Ok((address, key.derive_token(&nonce)))
+        Ok((address, key.derive_token(address, &nonce)))
     }
 
     /// Returns the node's identity, funds and counters.

@@ -13,6 +13,8 @@ use crate::signature::compute_mac;
 /// Answers a challenge with the [`PageLocation`]. It needs no token.
 pub(crate) const LOCATION_PATH: &str = "/page/location";
 
+pub(crate) type Challenge = [u8; 16];
+
 /// Where one process of a node serves the owner's page.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PageLocation {
@@ -31,11 +33,12 @@ impl PageKey {
         Self(compute_mac(owner_token, &["page-key"]))
     }
 
-    pub fn derive_token(&self, nonce: &str) -> String {
-        compute_mac(&self.0, &["token", nonce])
+    pub fn derive_token(&self, address: SocketAddr, nonce: &str) -> String {
+        compute_mac(&self.0, &["token", &address.to_string(), nonce])
     }
 
-    pub fn compute_proof(&self, challenge: &str, address: SocketAddr, nonce: &str) -> String {
-        compute_mac(&self.0, &["location", &address.to_string(), nonce, challenge])
+    /// `challenge` is bytes and not text: a line feed in it would shift the fields of the MAC.
+    pub fn compute_proof(&self, challenge: Challenge, address: SocketAddr, nonce: &str) -> String {
+        compute_mac(&self.0, &["location", &address.to_string(), nonce, &hex::encode(challenge)])
     }
 }

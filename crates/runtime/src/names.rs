@@ -1,7 +1,7 @@
 //! Names as people type them.
 
 use unicode_normalization::UnicodeNormalization;
-use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
+use unicode_properties::{GeneralCategory, GeneralCategoryGroup, UnicodeGeneralCategory};
 use unicode_security::skeleton;
 
 /// Removes the differences that keyboards and editors make between two spellings of one name:
@@ -34,10 +34,19 @@ pub(crate) fn are_confusable(first: &str, second: &str) -> bool {
 
 fn compute_skeleton(folded_name: &str) -> String {
     const HANGUL_FILLERS: [char; 2] = ['\u{115f}', '\u{1160}'];
-    // The capital of i looks like l.
-    let letters = skeleton(folded_name).flat_map(char::to_lowercase);
-    let letters = letters.filter(|it| it.is_alphanumeric() && !HANGUL_FILLERS.contains(it));
-    letters.map(|it| if it == 'i' { 'l' } else { it }).collect()
+    /// In the scripts from Devanagari on, a mark can be a vowel. On earlier letters it is an accent.
+    const FIRST_SYLLABIC_LETTER: char = '\u{900}';
+    let mut letters = String::new();
+    for letter in skeleton(folded_name).flat_map(char::to_lowercase) {
+        let is_mark = letter.general_category_group() == GeneralCategoryGroup::Mark
+            || letter.general_category() == GeneralCategory::ModifierLetter;
+        let is_accent = is_mark && letters.chars().next_back() < Some(FIRST_SYLLABIC_LETTER);
+        if letter.is_alphanumeric() && !is_accent && !HANGUL_FILLERS.contains(&letter) {
+            // The capital of i looks like l.
+            letters.push(if letter == 'i' { 'l' } else { letter });
+        }
+    }
+    letters
 }
 
 #[cfg(test)]
@@ -54,6 +63,8 @@ mod tests {
             "A1i Water",
             "Alí Water",
             "Ali-Water.",
+            "Ali Water\u{650}",
+            "Ali\u{363} Water\u{640}",
             "Ali Water ✓",
             "Ali Water\u{3164}",
             "Ali\u{200d} Water\u{2800}",

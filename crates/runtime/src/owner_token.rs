@@ -27,9 +27,12 @@ impl Home {
     pub fn load_token(&self) -> Result<String, HomeError> {
         let file = MarkedFile::new(self, "api.history", "api.witness-");
         let mut token = self.read_token()?;
-        let (mut history, is_copy) = match file.read_content::<TokenHistory>() {
+        let (mut history, is_exposed) = match file.read_content::<TokenHistory>() {
             Ok(Content::Current(history)) => (history, false),
-            Ok(Content::Unmarked(history)) => (history, is_channel_list_copy(self)),
+            // A release without this file has served the page, so a browser may store its token at the API's address.
+            Ok(Content::Unmarked(history)) => {
+                (history, self.get_store_path().exists() || is_channel_list_copy(self))
+            }
             Ok(Content::Copy) | Err(HomeError::Invalid { .. }) => (TokenHistory::default(), true),
             Err(error) => return Err(error),
         };
@@ -37,10 +40,10 @@ impl Home {
         if index.is_some_and(|index| index + 1 == history.hashes.len()) {
             return Ok(token);
         }
-        if is_copy || index.is_some() {
+        if is_exposed || index.is_some() {
             token = self.write_random_token()?;
             tracing::warn!(
-                "api.token was restored or copied, and may have been revoked; it now holds a new token"
+                "api.token was restored, copied or used by an earlier release; it now holds a new token"
             );
         }
         history.hashes.push(hash_token(&token));

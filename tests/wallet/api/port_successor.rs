@@ -13,6 +13,7 @@ use crate::api::http::{open_connection, send_request};
 use crate::support::browser::Browser;
 use crate::support::network::{Node, draw_loopback_address, get_text, start_single_node};
 use crate::support::process::{assert_contains, wait_until};
+use crate::upgrade::compatibility::{VERSION_5, unpack_town};
 
 /// Records the head of each request, and gives all the same response.
 struct Successor {
@@ -185,6 +186,44 @@ async fn page_at_the_address_of_the_api_deletes_the_owners_token() {
     browser.wait_for_text("Open the link").await;
     browser.client.refresh().await.unwrap();
     browser.wait_for_text("Open the link").await;
+}
+
+#[test]
+fn node_proves_its_location_for_no_challenge_that_could_shift_the_fields() {
+    let (node, _directory) = start_isolated_node();
+    let challenge = "00".repeat(16);
+    for (prefix, expected_status) in [("", 200), ("@127.0.0.1:1%0A", 400)] {
+        let path = format!("/page/location?challenge={prefix}{challenge}");
+        assert_eq!(fetch_status(get_api_address(&node), &path, ""), expected_status);
+    }
+}
+
+#[test]
+fn first_start_after_an_upgrade_replaces_the_token_that_a_browser_may_store() {
+    let (mut network, _) = unpack_town(VERSION_5);
+    let node = &mut network.nodes[0];
+    let old_token = node.home.read_token().unwrap();
+    node.start();
+    let token = node.home.read_token().unwrap();
+    node.kill();
+    node.start();
+    let fetch_info = |token: &String| fetch_status(get_api_address(node), "/v1/info", token);
+    assert_eq!([&token, &old_token].map(fetch_info), [200, 401]);
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn till_follows_its_node_in_its_language_and_asks_for_the_tap_that_allows_a_sound() {
+    let (mut node, _directory) = start_isolated_node();
+    let browser = Browser::open_wallet(&node).await;
+    browser.click_label("Receive").await;
+    browser.client.execute("localStorage.setItem('language', 'es')", vec![]).await.unwrap();
+    node.kill();
+    node.start();
+    browser.wait_for_node(&node).await;
+    browser.wait_for_text("Toca la pantalla para activar").await;
+    browser.click_element(browser.find_element("//h1").await).await;
+    browser.find_element("//main[not(.//*[@id='silence'])]").await;
 }
 
 #[test]

@@ -17,7 +17,7 @@ use tokio::net::TcpListener;
 use tokio::sync::Notify;
 
 use super::ErrorResponse;
-use crate::page_key::{LOCATION_PATH, PageKey, PageLocation};
+use crate::page_key::{Challenge, LOCATION_PATH, PageKey, PageLocation};
 use crate::signature::Signer;
 
 /// Binds a random loopback address. A random port is not enough: a page can leave a service worker at each.
@@ -29,7 +29,8 @@ pub(crate) async fn bind_page() -> io::Result<(TcpListener, SocketAddr)> {
 
 #[derive(Deserialize)]
 struct LocationQuery {
-    challenge: String,
+    #[serde(with = "hex")]
+    challenge: Challenge,
 }
 
 #[derive(Clone)]
@@ -45,7 +46,7 @@ pub(super) struct PageOrigin {
 impl PageOrigin {
     pub fn new(api_signer: &Signer, address: SocketAddr) -> Self {
         let (key, nonce) = (PageKey::derive(&api_signer.token), api_signer.nonce.clone());
-        let signer = Signer { token: key.derive_token(&nonce), address, nonce };
+        let signer = Signer { token: key.derive_token(address, &nonce), address, nonce };
         Self { key, signer, api_address: api_signer.address, demand: Arc::default() }
     }
 
@@ -54,7 +55,7 @@ impl PageOrigin {
         let Self { key, signer: Signer { address, nonce, .. }, demand, .. } = self.clone();
         let get_location = async move |Query(query): Query<LocationQuery>| {
             demand.notify_one();
-            let proof = key.compute_proof(&query.challenge, address, &nonce);
+            let proof = key.compute_proof(query.challenge, address, &nonce);
             let location = PageLocation { address, nonce, proof };
             ([(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")], Json(location))
         };
