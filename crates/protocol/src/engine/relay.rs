@@ -135,8 +135,12 @@ impl Relay {
         let mut peers = BTreeSet::from_iter(scope.channels.take_answered_peers());
         peers.extend(ids.iter().map(|id| scope.channels[*id].peer_address));
         for (reference, lock, next) in list_relayed_locks(scope.channels) {
-            let previous = scope.channels[reference.channel].peer_address;
-            if peers.contains(&previous) || peers.contains(&next) {
+            let source = &scope.channels[reference.channel];
+            let last_hop = source.get_hub().and_then(|hub| hub.funding_channel);
+            if peers.contains(&source.peer_address)
+                || peers.contains(&next)
+                || last_hop.is_some_and(|id| ids.contains(&id))
+            {
                 self.reconcile_lock(scope, reference, &lock, next);
             }
         }
@@ -187,7 +191,8 @@ pub(super) fn prove_absence(
 ) -> bool {
     let is_old_copy = scope.channels.is_old_copy(incoming.channel);
     let is_absent = scope.channels.is_refundable(incoming, fingerprint)
-        || match is_old_copy {
+        // A lost copy of a hub's store drops the proof once the funding lock has ended (H6).
+        || !scope.channels.awaits_last_hop(incoming.channel) && match is_old_copy {
             true => scope.channels.is_absence_proven(peer, fingerprint),
             false => scope.channels.prove_absence(scope.services, peer, fingerprint),
         };

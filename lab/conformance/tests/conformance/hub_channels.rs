@@ -423,3 +423,50 @@ fn close_request_to_a_funder_without_a_record_starts_no_message_loop() {
     assert_eq!(world.run_until_stable(|packet| !packet.involves(RELAY)), Ok(()));
     assert_eq!(world.assert_heals(), [-11, 0, 1, 10, 0]);
 }
+
+/// The hub has dropped the proof (H6), so only its last hop can show that the lock is paid.
+#[test]
+fn restored_hub_releases_no_lock_that_its_ended_funding_lock_has_paid() {
+    let mut world = create_open();
+    world.back_up(HUB);
+    world.pay_through_hub(&FIRST_PATH, 10);
+    world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+    let is_delivered = |it: &Packet| !(it.receiver == FUNDER && it.is_channel_message());
+    world.deliver_matching(is_delivered);
+    world.close_reservation(FUNDER, 0);
+    world.deliver_matching(is_delivered);
+    world.pay(&[HUB, 3], 1);
+    world.deliver_matching(is_delivered);
+    world.drop_packets();
+    assert_eq!(world.get_status(0), Some(Status::Saved));
+    assert_eq!(world.get_reservation(HUB, 0), None);
+
+    world.restore(HUB);
+    world.run_until_stable(|packet| !packet.involves(RELAY)).unwrap();
+    assert_eq!(count_open_hub_locks(&world), 1, "the hub has released a paid lock");
+    assert_eq!(world.assert_heals(), [-11, 0, 0, 11, 0]);
+}
+
+#[test]
+fn restored_hub_releases_an_unforwarded_lock_once_its_last_hop_has_answered() {
+    for is_last_hop_first in [false, true] {
+        let mut world = create_open();
+        world.back_up(HUB);
+        pay_without_relay(&mut world, &FIRST_PATH, 10);
+        world.pay_through_hub(&FIRST_PATH, 10);
+        world.drop_packets();
+        world.restore(HUB);
+        let absent_nodes = if is_last_hop_first { [FUNDER, RELAY] } else { [RELAY, FUNDER] };
+        for absent in absent_nodes.into_iter().chain([RELAY]) {
+            world.run_until_stable(|packet| !packet.involves(absent)).unwrap();
+        }
+        assert_eq!(count_open_hub_locks(&world), 0, "is_last_hop_first: {is_last_hop_first}");
+        world.assert_heals();
+    }
+}
+
+fn count_open_hub_locks(world: &World) -> usize {
+    let hub = world.get_identity(HUB).address();
+    let (_, state) = world.get_engine(FUNDER).find_hub_channel_state(hub).unwrap();
+    state.sides.iter().flat_map(|side| side.iter_open_locks()).count()
+}

@@ -204,6 +204,13 @@ impl ChannelSet {
         id.is_some_and(|id| self.get(id).is_some() && self.is_caught_up(id))
     }
 
+    /// Returns whether `id` is a hub channel whose copy may be old, and whose last hop has not answered this boot (H5b).
+    pub fn awaits_last_hop(&self, id: ChannelId) -> bool {
+        self[id].get_hub().is_some_and(|hub| {
+            hub.record.may_be_old && !self.has_last_hop_answered(hub.funding_channel)
+        })
+    }
+
     /// Creates, updates or closes the hub channel of a routable reservation.
     pub fn sync_hub_channel(&mut self, services: &mut Services, funding: &HubFunding<'_>) {
         let id = services.identity.derive_hub_channel_id(funding.condition);
@@ -275,9 +282,7 @@ impl ChannelSet {
     ) -> Result<(), ReleaseCause> {
         let Some(hub) = self[id].get_hub() else { return Ok(()) };
         let has_defect = |defect| services.config.has_defect(defect);
-        let is_confirmed =
-            !hub.record.may_be_old || self.has_last_hop_answered(hub.funding_channel);
-        let is_current = is_confirmed && !self[id].is_below_claim();
+        let is_current = !self.awaits_last_hop(id) && !self[id].is_below_claim();
         let checks_reservation = !has_defect(Defect::HubForwardAfterClose);
         if checks_reservation && lock.deadline.max(time) > hub.record.condition.expiry {
             Err(ReleaseCause::DeadlineTooFar)
