@@ -189,13 +189,14 @@ pub(super) fn prove_absence(
     peer: Address,
     fingerprint: LockFingerprint,
 ) -> bool {
+    let time = scope.services.clock.get_time(scope.now);
     let is_old_copy = scope.channels.is_old_copy(incoming.channel);
     let is_absent = scope.channels.is_refundable(incoming, fingerprint)
-        // A lost copy of a hub's store drops the proof once the funding lock has ended (H6).
-        || !scope.channels.awaits_last_hop(incoming.channel) && match is_old_copy {
-            true => scope.channels.is_absence_proven(peer, fingerprint),
-            false => scope.channels.prove_absence(scope.services, peer, fingerprint),
-        };
+        || !scope.channels.may_have_dropped_proofs(incoming.channel, time)
+            && match is_old_copy {
+                true => scope.channels.is_absence_proven(peer, fingerprint),
+                false => scope.channels.prove_absence(scope.services, peer, fingerprint),
+            };
     if is_absent {
         scope.channels.mark_refundable(incoming, fingerprint);
     }

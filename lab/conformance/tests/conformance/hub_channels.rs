@@ -448,19 +448,23 @@ fn restored_hub_releases_no_lock_that_its_ended_funding_lock_has_paid() {
 }
 
 #[test]
-fn restored_hub_releases_an_unforwarded_lock_once_its_last_hop_has_answered() {
-    for is_last_hop_first in [false, true] {
+fn restored_hub_needs_its_last_hop_for_a_refund_only_after_the_close_flag() {
+    for is_closing in [false, true] {
         let mut world = create_open();
         world.back_up(HUB);
         pay_without_relay(&mut world, &FIRST_PATH, 10);
         world.pay_through_hub(&FIRST_PATH, 10);
+        if is_closing {
+            world.close_reservation(FUNDER, 0);
+        }
         world.drop_packets();
         world.restore(HUB);
-        let absent_nodes = if is_last_hop_first { [FUNDER, RELAY] } else { [RELAY, FUNDER] };
-        for absent in absent_nodes.into_iter().chain([RELAY]) {
-            world.run_until_stable(|packet| !packet.involves(absent)).unwrap();
-        }
-        assert_eq!(count_open_hub_locks(&world), 0, "is_last_hop_first: {is_last_hop_first}");
+        // The hub hears the funder's pending lists before the next hop's fence.
+        world.exchange(FUNDER, HUB);
+        world.run_until_stable(|packet| !packet.involves(RELAY)).unwrap();
+        assert_eq!(count_open_hub_locks(&world), usize::from(is_closing));
+        world.run_until_stable(|_| true).unwrap();
+        assert_eq!(world.get_reservation(FUNDER, 0).is_none(), is_closing);
         world.assert_heals();
     }
 }

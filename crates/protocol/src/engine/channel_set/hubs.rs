@@ -205,10 +205,20 @@ impl ChannelSet {
     }
 
     /// Returns whether `id` is a hub channel whose copy may be old, and whose last hop has not answered this boot (H5b).
-    pub fn awaits_last_hop(&self, id: ChannelId) -> bool {
+    fn awaits_last_hop(&self, id: ChannelId) -> bool {
         self[id].get_hub().is_some_and(|hub| {
             hub.record.may_be_old && !self.has_last_hop_answered(hub.funding_channel)
         })
+    }
+
+    /// Returns whether a lost copy of the store may have ended the funding lock under the hub channel `id` by `time`, and
+    /// dropped the proofs of its locks (H6). That takes the funder's close flag (H7), or the expiry (H8).
+    pub fn may_have_dropped_proofs(&self, id: ChannelId, time: Timestamp) -> bool {
+        let channel = &self[id];
+        self.awaits_last_hop(id)
+            && (!channel.is_resumed
+                || channel.peer_state().is_closing
+                || channel.get_hub().is_some_and(|hub| hub.record.condition.expiry <= time))
     }
 
     /// Creates, updates or closes the hub channel of a routable reservation.
