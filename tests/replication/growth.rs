@@ -1,13 +1,16 @@
 //! Crashes and disk images in each phase of the growth from one replica to three.
 
+use std::io;
 use std::time::{Duration, Instant};
 
 use meshpay_ledger_server::Role;
 use meshpay_ledger_server::admin::set_replicas;
+use rustix::process::Signal;
 use tempfile::TempDir;
+use tokio::task::JoinHandle;
 
 use crate::cluster::Cluster;
-use crate::process::wait_until;
+use crate::process::{assert_contains, wait_until};
 use crate::proxy::OPERATOR_ID;
 use crate::workload::Workload;
 
@@ -24,20 +27,22 @@ enum Phase {
     Joint,
 }
 
-/// Starts `set-replicas` on a single replica, and holds it in `phase` until the network is healed.
-fn grow_until(cluster: &mut Cluster, phase: Phase) {
+/// Starts `set-replicas` on a single replica, and holds it in `phase` until the network is healed. Returns that call.
+fn grow_until(cluster: &mut Cluster, phase: Phase) -> JoinHandle<io::Result<()>> {
     (1..3).for_each(|index| cluster.restart(index));
     let cut_connections_of =
         |id| cluster.partition.lock().unwrap().links = [(id, 1), (id, 2)].into();
     cut_connections_of(FIRST_ID);
     let addresses = [0, 1, 2].map(|index| cluster.get_peer_address(index).to_string());
     let operator = cluster.operator.clone();
-    cluster.runtime.spawn(async move { set_replicas(&addresses[0], &operator, &addresses).await });
+    let call = cluster
+        .runtime
+        .spawn(async move { set_replicas(&addresses[0], &operator, &addresses).await });
     wait_until("the learners are listed", || {
         cluster.get_status(0).is_some_and(|it| it.members.len() == 3)
     });
     if phase == Phase::EmptyLearners {
-        return;
+        return call;
     }
     // The leader asks for a learner's progress under the operator's id.
     cut_connections_of(OPERATOR_ID);
@@ -54,6 +59,7 @@ fn grow_until(cluster: &mut Cluster, phase: Phase) {
         cut_connections_of(FIRST_ID);
         wait_until("the leader lacks the new majority", || cluster.find_leader().is_none());
     }
+    call
 }
 
 /// Returns a cluster of three, and an image of the replica at `index` from `phase`.
@@ -171,6 +177,17 @@ fn image_from_the_growth_loses_no_command_under_load() {
     cluster.wait_until_healthy();
     workload.wait_for_progress();
     workload.check_record(&cluster);
+}
+
+#[test]
+#[ignore = "slow"]
+fn set_replicas_fails_when_its_leader_is_paused() {
+    let mut cluster = Cluster::start_single();
+    let call = grow_until(&mut cluster, Phase::EmptyLearners);
+    cluster.get_process(0).send_signal(Signal::STOP);
+    wait_until("the call has ended", || call.is_finished());
+    let error = cluster.runtime.block_on(call).unwrap().unwrap_err();
+    assert_contains(&error.to_string(), "has stopped answering as the leader");
 }
 
 /// A known issue: that image equals a single ledger until another replica connects.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use meshpay_ledger::Audit;
@@ -26,6 +26,8 @@ use crate::{ServerError, key_file};
 
 /// How long a status request waits for the first lookup of a host name, before its own timeout starts.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long [`set_replicas`] waits for a leader that does not confirm its role.
+const LEADERSHIP_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// One member of the cluster, or one given address that belongs to no known member.
@@ -173,14 +175,29 @@ pub async fn fetch_status(address: &str, operator: &Identity) -> io::Result<Repl
 }
 
 /// Asks the leader at `leader_address` to make the replicas at `addresses` the voters. It returns when
-/// the new ones have caught up and vote.
+/// the new ones have caught up and vote, or fails once that replica no longer leads.
 pub async fn set_replicas(
     leader_address: &str,
     operator: &Identity,
     addresses: &[String],
 ) -> io::Result<()> {
     let request = Request::SetReplicas(addresses.to_vec());
-    send_request(leader_address, operator, &request).await.map(|((), _)| ())
+    // The transfer of the records has no time limit, and a paused or cut-off leader closes no connection.
+    let leadership_end = async {
+        let mut led_at = Instant::now();
+        while led_at.elapsed() < LEADERSHIP_TIMEOUT {
+            sleep(LEADERSHIP_TIMEOUT / 10).await;
+            if fetch_status(leader_address, operator).await.is_ok_and(|it| it.role == Role::Leader)
+            {
+                led_at = Instant::now();
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        result = send_request(leader_address, operator, &request) => result.map(|((), _)| ()),
+        () = leadership_end => Err(io::Error::other(format!("{leader_address} has stopped answering as the leader"))),
+    }
 }
 
 /// Copies the leader's committed records and the key in `key_directory` into `output_directory`, which
