@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
 use crate::peer::channel::{Channel, OPERATOR_ID};
-use crate::peer::messages::{Hello, ReplicaStatus, Reply, Request, Role};
+use crate::peer::messages::{Hello, Position, ReplicaStatus, Reply, Request, Role};
 use crate::peer::network::{CALL_TIMEOUT, CHUNK_TIMEOUT, PROBE_TIMEOUT, receive_chunk};
 use crate::raft_types::{LogId, Membership, ReplicaId};
 use crate::replica::MAX_FOLLOWER_LAG;
@@ -104,22 +104,31 @@ impl ClusterStatus {
     /// others. Returns why members have failed, by id. Rule R10.
     pub async fn test_members(&self, operator: &Identity) -> BTreeMap<ReplicaId, String> {
         let Some((leader, _)) = self.find_leader() else { return BTreeMap::new() };
-        let commit =
-            send_request::<(LogId, Membership)>(&leader.address, operator, &Request::CommitBlank);
         let blame_leader = |fault| BTreeMap::from_iter(leader.id.zip(Some(fault)));
-        let index = match async { timeout(PROBE_TIMEOUT, commit).await? }.await {
-            // A joint configuration also needs a majority of the old voters.
-            Ok(((_, membership), _)) if membership.get_joint_config().len() > 1 => {
-                return blame_leader("it has not finished a change of the replicas".to_owned());
-            }
-            Ok(((log_id, _), _)) => log_id.index,
-            Err(error) => return blame_leader(format!("it commits no entry: {error}")),
+        let index = match timeout(PROBE_TIMEOUT, commit_test_entry(&leader.address, operator)).await
+        {
+            Ok(Ok(index)) => index,
+            Ok(Err(error)) => return blame_leader(error.to_string()),
+            Err(_) => return blame_leader("it commits no entry".to_owned()),
         };
         let tests = self.members.iter().map(async |member| {
             Some((member.id?, find_fault(&member.address, operator, index).await?))
         });
         join_all(tests).await.into_iter().flatten().collect()
     }
+}
+
+/// Returns the index of a new entry. Fails in a joint configuration, which also needs a majority of the old voters.
+async fn commit_test_entry(leader_address: &str, operator: &Identity) -> io::Result<u64> {
+    let (position, _) =
+        send_request::<Position>(leader_address, operator, &Request::GetPosition).await?;
+    if position.membership.get_joint_config().len() > 1 {
+        return Err(io::Error::other("it has not finished a change of the replicas"));
+    }
+    let ((log_id, _), _) =
+        send_request::<(LogId, Membership)>(leader_address, operator, &Request::CommitBlank)
+            .await?;
+    Ok(log_id.index)
 }
 
 /// Returns why the replica at `address` could not stand in for another, given the committed entry `index`.
