@@ -1,5 +1,8 @@
 //! `meshpay sim` as a user runs it.
 
+#[path = "sim/known_issues.rs"]
+mod known_issues;
+
 use std::collections::HashMap;
 use std::path::Path;
 use std::process::{Command, Output};

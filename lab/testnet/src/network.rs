@@ -19,6 +19,8 @@ pub(crate) const START_TIME: Timestamp = Timestamp(1_800_000_000);
 const COMMIT_DURATION: Duration = Duration::from_millis(2);
 pub(crate) const LEDGER_ROUND_TRIP: Duration = Duration::from_millis(50);
 const MTU_BYTES: usize = 1200;
+/// A shared radio drops a frame that would wait longer.
+const MAX_RADIO_WAIT: Duration = Duration::from_secs(2);
 /// Bounds every wait in virtual time, so that a defect fails a test instead of hanging it.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(600);
 const WAIT_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -63,6 +65,10 @@ pub struct TestNetwork {
     sent_byte_counts: Vec<usize>,
     /// By the link's ends in ascending order.
     link_byte_counts: BTreeMap<[NodeIndex; 2], usize>,
+    /// See [`Self::set_radio_rate`].
+    radio_rate_bps: Option<u32>,
+    /// When the shared radio of each node has sent or received its last frame.
+    radio_idle_times: Vec<Instant>,
 }
 
 fn sort_ends(mut ends: [NodeIndex; 2]) -> [NodeIndex; 2] {
@@ -80,6 +86,8 @@ impl TestNetwork {
             ledger,
             sent_byte_counts: vec![0; devices.len()],
             link_byte_counts: BTreeMap::new(),
+            radio_rate_bps: None,
+            radio_idle_times: vec![Instant(0); devices.len()],
             devices,
             links: BTreeMap::new(),
             time: Instant(0),
@@ -193,6 +201,11 @@ impl TestNetwork {
         if self.links.remove(&sort_ends(ends)).is_some() {
             self.report_link(ends, None);
         }
+    }
+
+    /// Makes all links of a node share one half-duplex radio. As over UDP, the node does not see its queue.
+    pub fn set_radio_rate(&mut self, rate_bps: u32) {
+        self.radio_rate_bps = Some(rate_bps);
     }
 
     pub fn set_ledger_reachable(&mut self, node: NodeIndex, is_reachable: bool) {
@@ -405,13 +418,31 @@ impl TestNetwork {
         }
     }
 
+    /// Returns how long the radios of `ends` delay a frame of `byte_count`, or `None` if they drop it.
+    fn reserve_radios(&mut self, ends: [NodeIndex; 2], byte_count: usize) -> Option<Duration> {
+        let Some(rate_bps) = self.radio_rate_bps else { return Some(Duration::ZERO) };
+        let start =
+            ends.iter().fold(self.time, |time, node| time.max(self.radio_idle_times[*node]));
+        (start - self.time <= MAX_RADIO_WAIT).then(|| {
+            let end = start + Duration::from_secs(8 * byte_count as u64) / rate_bps;
+            ends.into_iter().for_each(|node| self.radio_idle_times[node] = end);
+            end - self.time
+        })
+    }
+
     fn transmit_frame(&mut self, sender: NodeIndex, link: LinkId, bytes: Vec<u8>) {
         let receiver = link.0 as NodeIndex;
         self.sent_byte_counts[sender] += bytes.len();
         *self.link_byte_counts.entry(sort_ends([sender, receiver])).or_default() += bytes.len();
         let options = self.links.get(&sort_ends([sender, receiver])).copied();
-        if let Some(options) = options.filter(|options| !options.is_cut) {
-            self.schedule_event(options.delay, receiver, Event::Frame { sender, bytes });
+        if let Some(options) = options.filter(|options| !options.is_cut)
+            && let Some(radio_delay) = self.reserve_radios([sender, receiver], bytes.len())
+        {
+            self.schedule_event(
+                options.delay + radio_delay,
+                receiver,
+                Event::Frame { sender, bytes },
+            );
         }
         let drained = Input::LinkDrained { link, frame_count: 1 };
         self.schedule_event(Duration::ZERO, sender, Event::Input(drained));

@@ -1,5 +1,9 @@
-//! The limits of the protocol in `docs/known-issues.md`. Each test passes only while its
-//! limit exists.
+//! The protocol's limits in `docs/promises.md`, and its bugs in `docs/known-issues.md`. Each test
+//! passes only while its limit or bug exists.
+
+mod lost_disks;
+mod receipts;
+mod recovered_locks;
 
 use meshpay_conformance::{DAY, DEPOSIT, Forgery, Kind, Setup, Status, TIMEOUT, World};
 use meshpay_protocol::ledger::Action;

@@ -136,16 +136,16 @@ fn committed_set_fails_only_if_its_wiped_payee_gets_no_secret_before_the_claim_e
     }
 }
 
-/// A limit of the promises (`journal/bugs/part-without-its-secret.md`).
 #[test]
-#[should_panic(expected = "the payee has the whole amount")]
-fn saved_payment_is_paid_whole_although_payer_and_payee_lose_the_secrets() {
+fn saved_payment_is_paid_whole_while_the_first_hop_keeps_the_proof_that_payer_and_payee_have_lost()
+{
     let mut world = create_half_settled();
     world.exchange(PAYER, RELAY_1);
     assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
     [PAYER, PAYEE].into_iter().for_each(|node| world.wipe(node));
     pass_intervals(&mut world, 5, &PATH);
-    assert_eq!(world.compute_gain(PAYEE), PAID[PAYEE], "the payee has the whole amount");
+    world.exchange(RELAY_1, PAYEE);
+    assert_eq!(world.compute_gain(PAYEE), PAID[PAYEE]);
 }
 
 /// The payee is wiped, and each of `nodes` syncs with the ledger every 29 days, in that order.

@@ -8,6 +8,7 @@ mod funding_plan;
 mod hub_transport;
 mod hubs;
 mod key_queries;
+mod known_issues;
 mod ledger_recovery;
 mod lock_slots;
 mod power;

@@ -1,0 +1,77 @@
+//! Money that an honest node loses with its disk, although another node or the ledger could keep a copy.
+
+use meshpay_conformance::{DAY, Status, TIMEOUT};
+
+use crate::filings::{pass_intervals, pass_intervals_in_contact};
+use crate::split::create_half_settled;
+use crate::*;
+
+#[test]
+#[should_panic(expected = "the hub has lost what it forwarded")]
+fn hub_without_its_disk_is_paid_although_the_funder_never_returns() {
+    let [funder, relay, hub, payee] = PATH;
+    let [control, actual] = [World::reboot, World::wipe].map(|restart| {
+        let mut world = create_line();
+        world.reserve_at_hub(&[funder, relay, hub], 100);
+        world.deliver_all();
+        let payment = world.pay_through_hub(&[funder, hub, payee], AMOUNT);
+        world.deliver_matching(|packet| !packet.involves(relay));
+        assert_eq!(world.get_status(payment), Some(Status::Saved));
+        world.drop_packets();
+        restart(&mut world, hub);
+        pass_intervals_in_contact(&mut world, 8, &[relay, hub, payee]);
+        assert_eq!(world.compute_gain(payee), 10);
+        world.compute_gain(hub)
+    });
+    assert_eq!(control, 1);
+    assert_eq!(actual, 1, "the hub has lost what it forwarded");
+}
+
+/// Only the first relay still has the proof that would pay the second part
+/// (`journal/bugs/part-without-its-secret.md`).
+#[test]
+#[should_panic(expected = "the second part is refunded")]
+fn saved_split_is_paid_whole_although_payer_and_payee_lose_their_disks() {
+    let [control, actual] = [World::reboot, World::wipe].map(|restart_payer| {
+        let mut world = create_half_settled();
+        world.exchange(PAYER, RELAY_1);
+        assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+        // The fence of this boot drops the settled lock from the first hop.
+        world.reboot(PAYER);
+        world.exchange(PAYER, RELAY_1);
+        world.drop_packets();
+        restart_payer(&mut world, PAYER);
+        world.wipe(PAYEE);
+        pass_intervals(&mut world, 5, &PATH);
+        world.run_until_stable(|_| true).unwrap();
+        world.compute_gain(PAYEE)
+    });
+    assert_eq!(control, PAID[PAYEE]);
+    assert_eq!(actual, PAID[PAYEE], "the second part is refunded");
+}
+
+/// The filed proof settles the first hop, so the payer pays and the first relay keeps the amount.
+#[test]
+#[should_panic(expected = "the payee has released a lock whose proof it has filed")]
+fn payee_without_its_disk_keeps_a_filed_lock_although_the_payer_aborts_it() {
+    let mut failed = create_locked();
+    failed.advance_time(TIMEOUT);
+    failed.deliver_one(PAYEE, Kind::Accept);
+    let abort = failed.take_packet(PAYER, Kind::Abort).get_message().clone();
+    let [control, actual] = [World::reboot, World::wipe].map(|restart| {
+        let mut world = create_settling();
+        for _ in 0..2 {
+            world.advance_time(16 * DAY);
+            world.sync_ledger(PAYEE);
+        }
+        world.drop_packets();
+        restart(&mut world, PAYEE);
+        world.exchange(RELAY_2, PAYEE);
+        world.deliver_forged(PAYER, PAYEE, abort.clone());
+        world.exchange(RELAY_2, PAYEE);
+        pass_intervals_in_contact(&mut world, 5, &PATH[1..]);
+        world.compute_gain(PAYEE)
+    });
+    assert_eq!(control, PAID[PAYEE]);
+    assert_eq!(actual, PAID[PAYEE], "the payee has released a lock whose proof it has filed");
+}

@@ -1,0 +1,20 @@
+//! The status of an invoice whose record was pruned (`journal/bugs/pruned-invoice-reports-lost-history.md`).
+
+use meshpay_node::api::{ApiError, HistoryState, Request};
+use meshpay_protocol::limits::RETAINED_INVOICE_COUNT;
+
+use super::*;
+
+#[test]
+#[should_panic(expected = "the intact node reports lost history")]
+fn pruned_invoice_is_not_reported_as_lost_history() {
+    let mut network = Setup::create_line(2).start();
+    let ids = Vec::from_iter((0..=RETAINED_INVOICE_COUNT).map(|_| {
+        let (id, _) = network.create_invoice(0, 100);
+        network.send_request(0, Request::CancelInvoice { id }).unwrap();
+        id
+    }));
+    let reply = network.send_request(0, Request::GetInvoice { id: ids[0] });
+    let is_lost = matches!(reply, Err(ApiError::Unrecorded { history: HistoryState::Lost, .. }));
+    assert!(!is_lost, "the intact node reports lost history");
+}
