@@ -88,3 +88,14 @@ fn checker_follows_the_grace_period_of_the_nodes() {
     let is_broken = is_promise_broken(&directory, "--set grace_period_s=60");
     assert!(!is_broken, "the checker assumes the default grace period");
 }
+
+#[test]
+#[should_panic(expected = "check judges a run without its drain")]
+fn check_calls_no_promise_broken_in_a_run_with_skip_drain() {
+    let directory = write_chain("20,0,4,100,30,invoice\n", "");
+    run_meshpay(directory.path(), "sim town --out out --skip-drain", 0);
+    let mut command = Command::new(env!("CARGO_BIN_EXE_meshpay"));
+    let output = command.current_dir(&directory).args(["check", "out"]).output().unwrap();
+    let is_broken = String::from_utf8_lossy(&output.stdout).contains("BROKEN");
+    assert!(!is_broken, "check judges a run without its drain");
+}

@@ -153,3 +153,27 @@ fn newcomer_with_a_wrong_ledger_key_gets_a_warning() {
     assert!(!control);
     assert!(!actual, "the request is queued without a warning");
 }
+
+#[test]
+#[should_panic(expected = "the policy has spent the money of the queued proposal")]
+fn refill_policy_leaves_the_money_of_a_queued_proposal() {
+    let [kiosk, vendor, peer] = [2, 3, 4];
+    let [control, actual] = [false, true].map(|has_restarted| {
+        let mut network = Setup::create(5, &[[0, 1], [1, 2], [2, 3]]).start();
+        fund_account(&mut network, kiosk, 10_000);
+        run_window(&mut network);
+        network.pay_invoice(kiosk, vendor, DEPOSIT_CENTS);
+        let request = build_proposal(&mut network, peer, [8000, 0]);
+        assert_eq!(network.send_request(kiosk, request).unwrap_err(), ApiError::LedgerQueued);
+        if has_restarted {
+            [GATEWAY, kiosk].into_iter().for_each(|it| network.restart_node(it, DiskState::Intact));
+        }
+        network.advance_time(10 * MINUTE);
+        run_window(&mut network);
+        let is_refilled = get_channel(&mut network, [kiosk, vendor]).deposits.own.0 > DEPOSIT_CENTS;
+        assert!(is_refilled);
+        network.list_channels(peer).len()
+    });
+    assert_eq!(control, 1);
+    assert_eq!(actual, 1, "the policy has spent the money of the queued proposal");
+}
