@@ -318,6 +318,8 @@ pub struct NodeInfo {
     pub known_channel_history: HistoryState,
     /// If history was lost, the sequence of the first entry after the last gap.
     pub loss_sequence: Option<u64>,
+    /// Whether the node was once restored, and cannot yet tell whether that has lost payments.
+    pub has_unverified_restore: bool,
     /// Whether the channel list is a copy that the ledger has not confirmed.
     pub is_restored: bool,
     /// Whether `mesh.relay` is off, so that messages cross only direct links.
@@ -438,6 +440,9 @@ pub enum ApiError {
     /// The payee or channel peer is this node.
     #[error("the invoice or address belongs to this node")]
     OwnAddress,
+    /// The payment to refund is itself a refund.
+    #[error("payment {0} is a refund, and cannot be refunded")]
+    RefundOfRefund(PaymentId),
     /// No payment has this id.
     #[error("no payment has id {0}")]
     UnknownPayment(PaymentId, meshpay_protocol::UnpaidWitness),

@@ -37,6 +37,8 @@ use crate::{Home, HomeError};
 pub const DEFAULT_PARALLEL_COUNT: u16 = 32;
 /// The upper limit of [`BatchOptions::parallel_count`].
 pub const MAX_PARALLEL_COUNT: u16 = 256;
+/// A run waits for the checks of others for its timeout, and at least this long.
+const MIN_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The settings of one run. [`BatchRequest`](crate::model::BatchRequest) describes them.
 pub struct BatchOptions {
@@ -126,7 +128,15 @@ impl<'a, C: WalletClient> Batch<'a, C> {
         let Self { client, query_client, options, recipients, report_event } = self;
         let histories = verify_histories(client, recipients).await.map_err(BatchError::Call)?;
         let info = client.get_info().await.map_err(BatchError::Call)?;
-        let registry = RunRegistry::lock_home(home, || report_event(BatchEvent::Waiting)).await?;
+        let timeout = options.timeout.max(MIN_LOCK_TIMEOUT);
+        let registry = RunRegistry::lock_home(home, timeout, || report_event(BatchEvent::Waiting));
+        let registry = registry.await?.ok_or_else(|| {
+            let message = format!(
+                "nothing was paid: the checks of another batch have not ended within {timeout:?}. If that \
+                 `pay-all` is suspended, continue or end it; then run this one again"
+            );
+            BatchError::Refused(ErrorBody::new(ErrorCode::Unavailable, message))
+        })?;
         let planned = registry.list_planned_payments()?;
         let (statuses, earlier_payments) =
             find_statuses(client, options, recipients, &planned).await?;

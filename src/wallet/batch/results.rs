@@ -114,8 +114,8 @@ impl ResultFile {
         let is_input =
             path.canonicalize().is_ok_and(|it| Some(it) == input_path.canonicalize().ok());
         ensure!(
-            !is_input && !path.is_dir(),
-            "--out {} is the input or a directory",
+            !is_input && (path.is_file() || !path.is_symlink() && !path.exists()),
+            "--out {} is the input, or is no regular file",
             path.display()
         );
         let started = recipients.iter().zip(statuses).map(|(recipient, status)| match *status {
@@ -132,7 +132,8 @@ impl ResultFile {
 
     pub fn write(&self, recipients: &[Recipient], statuses: &[Status]) -> anyhow::Result<()> {
         let write = || {
-            let path = std::path::absolute(&self.path)?;
+            // The rename must replace the target of a symbolic link, and not the link.
+            let path = self.path.canonicalize().or_else(|_| std::path::absolute(&self.path))?;
             let temporary_file = NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
             let mut writer = csv::Writer::from_writer(temporary_file.as_file());
             for (recipient, status) in recipients.iter().zip(statuses) {

@@ -2,7 +2,9 @@
 
 mod control_total;
 mod faults;
+mod lost_records;
 mod predecessors;
+mod shared_files;
 
 use std::collections::HashMap;
 use std::fs;

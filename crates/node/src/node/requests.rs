@@ -188,6 +188,9 @@ impl Node {
                 return Ok(None);
             }
             Request::RegisterRefund { sale, id } => {
+                if self.engine.is_received_refund(&sale) {
+                    return Err(ApiError::RefundOfRefund(sale.payment_id).into());
+                }
                 self.transport.request_dormant_resumes(now.monotonic);
                 Response::HistoryState(
                     self.call_engine(now, store, |engine, context| {
@@ -598,6 +601,7 @@ impl Node {
             history: self.engine.get_history_state_on_any_channel(),
             known_channel_history: self.engine.get_history_state(),
             loss_sequence: self.engine.get_loss_sequence(),
+            has_unverified_restore: self.engine.has_unverified_restore(),
             is_restored: self.engine.is_restored(),
             is_direct_only: !self.config.mesh.relay,
             power_mode: self.power.options.mode,

@@ -419,6 +419,16 @@ impl Engine {
         self.services.history_verifier.get_loss_sequence()
     }
 
+    /// Whether the node was once restored, and cannot yet tell whether that has lost payments.
+    pub fn has_unverified_restore(&self) -> bool {
+        self.services.history_verifier.has_unverified_restore()
+    }
+
+    /// Whether the token in `terms` proves that they return a payment of this node (P14).
+    pub fn is_received_refund(&self, terms: &crate::Terms) -> bool {
+        terms.is_refund_to(&self.services.identity)
+    }
+
     /// Whether every channel peer's answer is needed: the store is old, so that only they know the
     /// balances, or an invoice of an earlier boot is unfinished (V15a).
     pub fn is_awaiting_all_peers(&self) -> bool {

@@ -5,7 +5,7 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write as _};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use meshpay_protocol::{NodeKey, PaymentId};
 use rustix::fs::{FlockOperation, flock};
@@ -39,7 +39,13 @@ pub struct RunRegistry {
 impl RunRegistry {
     /// Waits for the checks of other runs, and calls `report_wait` once if it must. The lock is on the
     /// token's file, which every run can open and no other user can. An app's home has no token.
-    pub async fn lock_home(home: &Home, report_wait: impl FnOnce()) -> Result<Self, HomeError> {
+    /// Returns `None` after `timeout`: a stopped process keeps its lock.
+    pub async fn lock_home(
+        home: &Home,
+        timeout: Duration,
+        report_wait: impl FnOnce(),
+    ) -> Result<Option<Self>, HomeError> {
+        let start = Instant::now();
         let (path, mut report_wait) = (home.get_token_path(), Some(report_wait));
         loop {
             let result = match File::open(&path) {
@@ -51,7 +57,13 @@ impl RunRegistry {
                 Err(cause) => Err(HomeError::wrap_io(&path)(cause)),
             };
             if !matches!(result, Err(HomeError::InUse(_))) {
-                return Ok(Self { directory: home.get_directory().to_owned(), _lock: result? });
+                return Ok(Some(Self {
+                    directory: home.get_directory().to_owned(),
+                    _lock: result?,
+                }));
+            }
+            if start.elapsed() > timeout {
+                return Ok(None);
             }
             if let Some(report_wait) = report_wait.take() {
                 report_wait();

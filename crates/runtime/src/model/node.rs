@@ -366,6 +366,7 @@ impl From<api::ApiError> for ErrorBody {
             }
             InvalidTarget(_) => Text::ErrorDamagedCode,
             OwnAddress => Text::ErrorOwnCode,
+            RefundOfRefund(_) => Text::ErrorNotRefundable,
             InvalidAmount(_) => Text::ErrorInvalidAmount { max_cents: Amount::MAX.0 },
             MemoTooLong { fitting_count, .. } => {
                 Text::ErrorMemoTooLong { character_count: fitting_count as u64 }

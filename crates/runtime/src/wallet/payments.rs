@@ -31,6 +31,7 @@ impl Wallet {
         // A request from before the start is a replay, and an earlier boot may have paid it.
         let uptime = self.handle.clock.get_instant() - meshpay_base::Instant(0);
         request.is_first &= get_system_time().saturating_sub(sent_at) < uptime;
+        let is_marked_first = request.is_first;
         let mut request = api::PayRequest::from(request);
         if request.id_use != api::IdUse::Repeat {
             request.max_fee = request.max_fee.or(self.find_quoted_fee(&request).await);
@@ -41,7 +42,13 @@ impl Wallet {
         if response.as_ref().is_err_and(|error| error.code == ErrorCode::Expired) {
             let (wait, timeout) = (Wait::None.into(), Duration::ZERO);
             let lookup = Request::GetPayment { id: request.id, wait, timeout };
-            response = self.handle.call_node(lookup).await.or(response);
+            response = match self.handle.call_node(lookup).await {
+                // The general summary says that nothing was done, and invites a second payment.
+                Err(error) if error.code != ErrorCode::NotFound && !is_marked_first => {
+                    response.map_err(|expiry| expiry.with_summary(Text::ErrorUnrecorded))
+                }
+                result => result.or(response),
+            };
         }
         match response? {
             // The payee has returned the receipt of a payment that this node had no record of.

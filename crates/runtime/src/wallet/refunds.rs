@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshpay_base::NodeKind;
 use meshpay_node::api::{HistoryState, Request, Response, Wait};
 use meshpay_protocol::text::Contact;
-use meshpay_protocol::{Activity, NodeKey, Payment, PaymentId, PaymentStatus, Receipt, Terms};
+use meshpay_protocol::{NodeKey, Payment, PaymentId, PaymentStatus, Receipt, Terms};
 
 use super::{Answer, Wallet, call_node};
 use crate::model::{
@@ -185,10 +185,6 @@ impl Wallet {
             return Err(reject(format!(
                 "payment {subject} is the refund of payment {original_id}, and cannot be refunded"
             )));
-        }
-        let has_refund_memo = sale.as_ref().is_some_and(|it| it.memo == Activity::REFUND_MEMO);
-        if has_refund_memo && receipt.terms.invoice_id.is_none() {
-            return Err(reject(format!("payment {subject} is a refund, and cannot be refunded")));
         }
         let mut failure_count = 0;
         let legacy_ids = Vec::from_iter(iter_legacy_payment_ids("refund", key, subject.clone()));

@@ -86,6 +86,8 @@ impl Wallet {
             if !precedes_span {
                 takings.coded_warnings.push(Text::TakingsIncomplete.into());
             }
+        } else if info.has_unverified_restore && !times.is_empty() {
+            takings.coded_warnings.push(Text::TakingsUnverified.into());
         }
         if let refund_cents @ 1.. = index.sum_unlinked_refunds(times.clone()) {
             takings.coded_warnings.push(Text::TakingsOmitRefunds { refund_cents }.into());

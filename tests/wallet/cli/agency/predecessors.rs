@@ -10,11 +10,11 @@ use super::{Agency, LIST};
 use crate::api::http::send_request;
 use crate::cli::outcomes::wipe_store;
 use crate::support::network::{DEPOSIT_CENTS, PAYMENT_ID, get_text};
-use crate::support::process::{Process, wait_until};
+use crate::support::process::Process;
 
 impl Agency {
     /// Wipes the store once its channels hold no receipt of a payment to an address.
-    fn erase_history(&mut self) {
+    pub(super) fn erase_history(&mut self) {
         self.network.wait_until_idle();
         for index in [0, 2] {
             self.network.pay_invoice(1, index, "0.01");
@@ -35,21 +35,16 @@ fn slow_payment_does_not_account_for_the_batch_that_named_it() {
             "timeout_ms": 600_000, "wait": "none"
         });
         send_request(&agency.network.nodes[1], "POST", "/v1/payments", &request.to_string());
+        agency.write_list("address,amount\n{0},10\n");
+        agency.run("Week 2", &["--after", PAYMENT_ID]).expect_code(0);
         agency.write_list("address,amount\n{0},10\n{2},10\n");
-        let options = ["--after", PAYMENT_ID, "--timeout=600"];
-        let run = Process::spawn(agency.create_command("Week 2", &options));
-        let payer = &agency.network.nodes[1];
-        wait_until("node 0 is paid", || {
-            payer.run_json(&["history"])["entries"][0]["kind"] == "sent"
-        });
-        drop(run);
         let assert_refusal = |agency: &Agency| {
             let rerun = agency.run("Weak 2", &["--after", PAYMENT_ID, "--timeout=2"]);
             rerun.expect_error(1, "--after \"Week 2\"");
         };
         assert_refusal(&agency);
         if is_cancelled {
-            payer.run(&["cancel", PAYMENT_ID]);
+            agency.network.nodes[1].run(&["cancel", PAYMENT_ID]);
         }
         agency.network.nodes[2].start();
         let status = if is_cancelled { "failed" } else { "saved" };
@@ -196,16 +191,4 @@ fn refund_needs_force_after_an_equal_payment_that_the_history_has_before_the_sal
     vendor.run_json(&["pay", &agency.addresses[0], "7.35"]);
     let receipt = get_text(&agency.network.pay_invoice(0, 1, "7.35")["receipt"]);
     vendor.run(&["refund", &receipt]).expect_error(1, "the same amount recently");
-}
-
-#[test]
-fn takings_count_the_refund_of_a_lost_sale() {
-    let mut agency = Agency::start();
-    let receipt = get_text(&agency.network.pay_invoice(0, 1, "20.00")["receipt"]);
-    agency.network.pay_invoice(0, 1, "0.01");
-    agency.erase_history();
-    let vendor = &agency.network.nodes[1];
-    vendor.run_json(&["refund", &receipt, "--force"]);
-    let takings = send_request(vendor, "GET", "/v1/takings", "").parse_json();
-    assert_eq!(takings["refund_cents"], 2000);
 }

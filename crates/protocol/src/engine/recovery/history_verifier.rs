@@ -100,6 +100,9 @@ struct HistoryVerifierRecord {
     /// The last boot that started from a copy of the store, as the host has found (S9).
     #[n(2)]
     copy_boot: Option<BootIndex>,
+    /// Whether any boot has had a restored channel list.
+    #[cbor(n(3), default)]
+    had_restored_list: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -152,7 +155,7 @@ impl HistoryVerifier {
             None => {
                 let (boot, loss) = (BootIndex::UNNUMBERED, outbox.get(store, Key::HistoryLoss)?);
                 let losses = loss.map(|()| (HistoryScope::All, boot)).into_iter().collect();
-                HistoryVerifierRecord { boot, losses, copy_boot: None }
+                HistoryVerifierRecord { boot, losses, copy_boot: None, had_restored_list: false }
             }
         };
         record.boot.0 += 1;
@@ -160,6 +163,7 @@ impl HistoryVerifier {
             record.losses.insert(HistoryScope::All, record.boot);
             outbox.put(Key::LossSequence, &0_u64);
         }
+        record.had_restored_list |= list.is_restored;
         if is_copy {
             record.copy_boot = Some(record.boot);
             outbox.delete(Key::CopiedStore);
@@ -230,6 +234,12 @@ impl HistoryVerifier {
     /// Returns the last boot that found the store copied, or the state of a channel missing.
     pub fn get_rollback_boot(&self) -> Option<BootIndex> {
         self.get_loss_boot().max(self.record.copy_boot)
+    }
+
+    /// Returns whether the store or its channel list was ever restored, and a source has yet to answer in this boot.
+    pub fn has_unverified_restore(&self) -> bool {
+        (self.record.had_restored_list || self.record.copy_boot.is_some())
+            && self.get_state(HistoryScope::All, BootIndex::MIN) == HistoryState::Unverified
     }
 
     /// Returns whether a boot after `since` started from a copy of the store. No source shows the failed

@@ -214,6 +214,9 @@ define_texts! {
          others makes room, and so does a refill by your channel peer.",
     TakingsIncomplete =>
         "This wallet has lost history, so these takings may lack sales and refunds.",
+    TakingsUnverified =>
+        "This wallet was restored, and not all of its peers have answered, so these takings may \
+         lack sales and refunds.",
     TakingsOmitRefunds { refund_cents: u64 } =>
         "These takings omit {refund_cents} in refunds of purchases of which this wallet has no \
          record.",
