@@ -14,4 +14,4 @@ Refusing a row whose ends are unheard lost: it would block step 5 until the last
 
 **Cost:** An adopted channel of a roster stores up to two deposit records, of the existing format. A ledger that has already created such money keeps it; `ledger correct --remove` takes it back.
 
-**Tests:** `every_order_of_a_repeated_roster_and_an_adoption_funds_a_channel_once` searches every order of the two credits, the statement, the end, the adoption and a restart. `provision_of_a_credited_deposit_is_found` shows that it finds `Defect::ProvisionCreditedDeposit`. `late_statement_of_a_repeated_roster_creates_no_money` runs the commands.
+**Tests:** `every_order_of_a_repeated_roster_and_an_adoption_funds_a_channel_once` searches every order of the two credits, the statement, the end, the adoption and a restart. `provision_of_a_credited_deposit_is_found` shows that it finds `Defect::ProvisionCreditedDeposit`. `late_statement_of_a_repeated_roster_creates_no_money` and `setup_is_refused_while_a_ledger_without_accounts_recovers` run the commands.

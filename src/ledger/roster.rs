@@ -24,7 +24,7 @@ use meshpay_ledger::wire::Deposit;
 use meshpay_platform::directory::{
     check_owner, create_private_directory, restrict_homes_directory,
 };
-use meshpay_protocol::ledger::ChannelList;
+use meshpay_protocol::ledger::{ChannelList, LedgerStatus};
 use meshpay_protocol::state::Opening;
 use meshpay_protocol::{Amount, Identity};
 use meshpay_runtime::Config;
@@ -32,7 +32,7 @@ use rayon::prelude::*;
 
 use self::grants::{Custody, Grants, build_opening, derive_deposit_id};
 use self::lock::{create_homes_lock, lock_homes, lock_ledger_key};
-use self::members::{describe_gaps, list_changed_members, store_members};
+use self::members::{describe_gaps, describe_role_changes, list_changed_members, store_members};
 use self::register::Register;
 use self::table::{Roster, read_roster};
 use self::wallets::{Wallet, find_wallets};
@@ -127,6 +127,9 @@ pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
             .map_err(anyhow::Error::msg)
             .context("--ledger goes into each config.toml")?,
     );
+    if let Some(changes) = describe_role_changes(&roster, &wallets, &grants.members) {
+        print_diagnostic(format!("warning: {changes}"));
+    }
     print_line(format!("It creates {new_money} of new money."))?;
     if args.dry_run {
         return Ok(ExitCode::SUCCESS);
@@ -174,23 +177,47 @@ pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
         // The home of a wallet that has run elsewhere is an old copy, and must not look current.
         let unused = wallets.iter().filter(|it| !grants.has_node_activity(it.contact.key));
         update_first_lists(unused, &client, &operator).await?;
-        print_line(format!(
-            "{} accounts are funded and {} channels are opened. The addresses are in {}.",
-            roster.members.iter().filter(|it| it.funds > Amount::ZERO).count(),
-            roster.channels.len() - planned.len(),
-            register.path.display()
-        ))?;
-        if !planned.is_empty() {
-            print_line(format!(
-                "{} channels are planned, and their deposits are in the accounts. Each opens once \
-                 both ends have run `meshpay town join`; `meshpay town check` shows who has not.",
-                planned.len()
-            ))?;
-        }
+        print_line(describe_result(&roster, &wallets, &grants, &register))?;
         anyhow::Ok(ExitCode::SUCCESS)
     };
     let message = "the roster may be partly applied; repeat the command before you move a home";
     apply_roster.await.context(Unconfirmed(message.into()))
+}
+
+/// `grants` are those from before the run.
+fn describe_result(
+    roster: &Roster,
+    wallets: &[Wallet],
+    grants: &Grants,
+    register: &Register,
+) -> String {
+    let (mut planned_count, mut closed_count) = (0, 0);
+    for plan in &roster.channels {
+        match grants.find_newest_status(&build_opening(plan, wallets)) {
+            None if grants.find_custody(plan, wallets) == Custody::Members => planned_count += 1,
+            None | Some(LedgerStatus::Open) => {}
+            Some(_) => closed_count += 1,
+        }
+    }
+    let mut lines = vec![format!(
+        "{} accounts are funded and {} channels are opened. The addresses are in {}.",
+        roster.members.iter().filter(|it| it.funds > Amount::ZERO).count(),
+        roster.channels.len() - planned_count - closed_count,
+        register.path.display()
+    )];
+    lines.extend((planned_count > 0).then(|| {
+        format!(
+            "{planned_count} channels are planned, and their deposits are in the accounts. Each opens \
+             once both ends have run `meshpay town join`; `meshpay town check` shows who has not."
+        )
+    }));
+    lines.extend((closed_count > 0).then(|| {
+        format!(
+            "{closed_count} channels are closed or closing. A roster opens only a pair's first channel, \
+             so their ends open new ones with `meshpay channel open`."
+        )
+    }));
+    lines.join("\n")
 }
 
 /// Credits the roster's funds, and the deposits of the `planned` channels.

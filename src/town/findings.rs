@@ -26,7 +26,9 @@ pub struct Criteria {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Problem {
+    AccountShort,
     NotJoined,
+    UnusedDeposit,
     NoKiosk,
     SingleKiosk,
     CannotReceive,
@@ -38,10 +40,14 @@ pub enum Problem {
 impl Problem {
     pub fn get_remedy(self) -> &'static str {
         match self {
+            Self::AccountShort => "credit the difference with `meshpay ledger fund`.",
+            Self::UnusedDeposit => "run `meshpay channel refill ID AMOUNT` on the device.",
             Self::NotJoined => "run `meshpay town join` on the device.",
-            Self::NoKiosk | Self::SingleKiosk => "add a row with another kiosk to the roster.",
+            Self::NoKiosk | Self::SingleKiosk => {
+                "add a row with another kiosk to the roster, or run `meshpay channel open KIOSK AMOUNT` on the device."
+            }
             Self::CannotReceive | Self::WillRunFull => {
-                "have a peer run `meshpay channel refill`, or add a channel with a peer_deposit to the roster."
+                "fund a peer with `meshpay ledger fund` and have it run `meshpay channel refill`, or add a channel with a peer_deposit to the roster."
             }
             Self::NotPrepared => {
                 "run `meshpay prepare --purchases FILE` on the device, and then `meshpay channel sync`."
@@ -90,8 +96,10 @@ impl MemberChecks<'_> {
     /// While a member has channels to accept, its other problems with channels would only repeat that.
     fn iter_problems(&self) -> impl Iterator<Item = (Problem, String)> + use<> {
         let problems = match self.check_joining() {
-            Some(problem) => vec![Some(problem), self.check_sync()],
+            Some(problem) => vec![self.check_account(), Some(problem), self.check_sync()],
             None => vec![
+                self.check_account(),
+                self.check_replaced_channels(),
                 self.check_kiosks(),
                 self.check_room(),
                 self.check_preparation(),
@@ -116,11 +124,36 @@ impl MemberChecks<'_> {
         self.names.get(&key).map_or_else(|| key.to_address().to_string(), |name| (*name).to_owned())
     }
 
+    fn sum_pending_deposits(&self) -> Amount {
+        self.summary.pending_channels.iter().map(|it| it.own_deposit).sum()
+    }
+
+    fn check_account(&self) -> Option<(Problem, String)> {
+        let (balance, deposits) = (self.summary.account_balance, self.sum_pending_deposits());
+        (balance < deposits).then(|| {
+            let explanation =
+                format!("Its planned channels take {deposits}, but its account holds {balance}.");
+            (Problem::AccountShort, explanation)
+        })
+    }
+
+    fn check_replaced_channels(&self) -> Option<(Problem, String)> {
+        let unused = self.summary.account_balance.saturating_sub(self.sum_pending_deposits());
+        let mut replaced = self.summary.replaced_channels.iter().filter(|_| unused > Amount::ZERO);
+        let channel = replaced.find(|it| it.own_deposit < it.planned_deposit)?;
+        let explanation = format!(
+            "Has deposited {} of the planned {} with {}, and {unused} is unused in its account.",
+            channel.own_deposit,
+            channel.planned_deposit,
+            self.format_name(channel.peer)
+        );
+        Some((Problem::UnusedDeposit, explanation))
+    }
+
     fn check_joining(&self) -> Option<(Problem, String)> {
         let count = self.summary.pending_channels.iter().filter(|it| it.is_awaiting_member).count();
-        (count > 0).then(|| {
-            (Problem::NotJoined, format!("Has not accepted {count} of its planned channels."))
-        })
+        (count > 0)
+            .then(|| (Problem::NotJoined, format!("{count} of its planned channels wait for it.")))
     }
 
     fn check_kiosks(&self) -> Option<(Problem, String)> {
@@ -169,15 +202,12 @@ impl MemberChecks<'_> {
 
     fn check_preparation(&self) -> Option<(Problem, String)> {
         let has_money = self.iter_channels().any(|[own, _]| own.deposit > Amount::ZERO);
-        if self.summary.member.role != Role::Resident
-            || !has_money
-            || self.summary.has_private_channel
-        {
+        if self.summary.member.role != Role::Resident || !has_money {
             return None;
         }
         let end = self.criteria.now + Duration::from_secs(self.criteria.day_count * DAY_S);
         let explanation = match self.get_readiness().and_then(|it| it.reserved_until) {
-            None => "Has reported no open reservation.".to_owned(),
+            None => "Has reported no money in a reservation or a private channel.".to_owned(),
             // The report is rounded down to a day.
             Some(day) if day + Duration::from_secs(DAY_S) <= end => {
                 format!("Its reservations end around {}.", format_local_date(day.0))
@@ -193,6 +223,9 @@ impl MemberChecks<'_> {
             None => "Has not synced with the ledger since the roster listed it.".to_owned(),
             Some(report) if report.time + max_age < self.criteria.now => {
                 format!("Last synced with the ledger at {}.", format_local_time(report.time.0))
+            }
+            Some(_) if !self.summary.has_current_membership => {
+                "Has not synced with the ledger since the roster has changed.".to_owned()
             }
             Some(_) => return None,
         };

@@ -4,6 +4,7 @@ use std::io::{self, BufRead, IsTerminal, Read};
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
+use meshpay_daemon::ClientError;
 use meshpay_runtime::model::{
     JoinRequest, Membership, PlannedChannel, PlannedChannelState, format_amount, get_variant_name,
 };
@@ -16,6 +17,21 @@ use crate::wallet::{Context, Outcome};
 const MAX_ANSWER_BYTES: u64 = 256;
 const NO_MEMBERSHIP_TEXT: &str = "no roster lists this wallet yet: give the output of `meshpay address` to the \
     ledger's operator, and run `meshpay town join` after `meshpay ledger setup` has run";
+const STATE_NOTES: [(PlannedChannelState, &str); 3] = [
+    (
+        PlannedChannelState::Accepted,
+        "An accepted channel opens once its peer has accepted too; a kiosk does so within 2 minutes.",
+    ),
+    (
+        PlannedChannelState::Replaced,
+        "A replaced channel was opened with other deposits, which `meshpay channel list` shows; \
+         `meshpay channel refill` adds to them.",
+    ),
+    (
+        PlannedChannelState::Closed,
+        "A closed channel does not open again; `meshpay channel open` opens a new one from your account.",
+    ),
+];
 
 #[derive(clap::Args)]
 pub struct JoinArgs {
@@ -41,7 +57,10 @@ enum Switch {
 
 pub async fn join_town(context: &Context, args: JoinArgs) -> anyhow::Result<Outcome> {
     let client = context.create_client(Duration::ZERO)?;
-    client.visit_ledger().await?;
+    client.visit_ledger().await.map_err(|error| match error {
+        ClientError::Api(body) => ClientError::Api(body.into_join_error()),
+        error => error,
+    })?;
     let membership = client.get_membership().await?.context(NO_MEMBERSHIP_TEXT)?;
     let channel_ids = Vec::from_iter(iter_offered(&membership).map(|channel| channel.id));
     if args.dry_run || channel_ids.is_empty() {
@@ -118,9 +137,18 @@ fn describe_membership(membership: &Membership) -> Vec<String> {
             format_amount(membership.account_cents)
         ));
     }
-    if membership.channels.iter().any(|channel| channel.state == PlannedChannelState::Accepted) {
-        lines.push("An accepted channel opens once its peer has accepted too; a kiosk does so within 2 minutes.".into());
+    let iter_in_state = |state| membership.channels.iter().filter(move |it| it.state == state);
+    let accepted_cents: u64 =
+        iter_in_state(PlannedChannelState::Accepted).map(|it| it.own_deposit_cents).sum();
+    if accepted_cents > membership.account_cents {
+        lines.push(format!(
+            "The accepted channels take {}, but the account holds {}; ask the ledger's operator to fund it.",
+            format_amount(accepted_cents),
+            format_amount(membership.account_cents)
+        ));
     }
+    let notes = STATE_NOTES.iter().filter(|(state, _)| iter_in_state(*state).next().is_some());
+    lines.extend(notes.map(|(_, note)| (*note).to_owned()));
     lines
 }
 

@@ -12,11 +12,12 @@ use meshpay_planner::{
     plan_channels,
 };
 use meshpay_protocol::Amount;
+use meshpay_protocol::limits::MAX_CHANNEL_COUNT;
 use meshpay_runtime::model::format_amount;
 
 use self::input::Input;
 use crate::amount::parse_amount;
-use crate::console::print_line;
+use crate::console::{print_diagnostic, print_line};
 use crate::planning::{Assumptions, describe_plan};
 use crate::wallet::output::{escape_text, format_table};
 
@@ -67,6 +68,7 @@ pub fn plan_town(args: PlanArgs) -> anyhow::Result<ExitCode> {
     }
     let options = args.assumptions.to_options(DEFAULT_OUTAGE_DAY_COUNT);
     let plan = plan_channels(&input.town, &options)?;
+    check_channel_counts(&input, &plan)?;
     let forecast = forecast_purchases(&input.town, &options)?;
     write_roster(&input, &plan, &args.roster_path)
         .with_context(|| format!("cannot write {}", args.roster_path.display()))?;
@@ -81,10 +83,46 @@ pub fn plan_town(args: PlanArgs) -> anyhow::Result<ExitCode> {
         ),
     ];
     print_line(sections.join("\n\n"))?;
+    if let Some(promotions) = describe_promotions(&input, &plan) {
+        print_diagnostic(format!("warning: {promotions}"));
+    }
     if plan.channels.iter().any(|channel| channel.is_private) {
         print_line(PRIVATE_CHANNEL_NOTE)?;
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Fails if the ledger would refuse `plan` for the number of one member's channels.
+fn check_channel_counts(input: &Input, plan: &Plan) -> anyhow::Result<()> {
+    let mut counts = vec![0; input.labels.len()];
+    plan.channels.iter().flat_map(|channel| channel.ends).for_each(|end| counts[end] += 1);
+    for ((member, label), count) in input.town.members.iter().zip(&input.labels).zip(counts) {
+        let remedy = match member.kind {
+            NodeKind::Kiosk => "the town needs more kiosks",
+            NodeKind::Phone => "pass --no-private-channels",
+        };
+        ensure!(
+            count <= MAX_CHANNEL_COUNT,
+            "{:?} would have {count} channels, and a wallet can have {MAX_CHANNEL_COUNT}; {remedy}",
+            label.name
+        );
+    }
+    Ok(())
+}
+
+/// Names the residents that the roster lists as vendors.
+fn describe_promotions(input: &Input, plan: &Plan) -> Option<String> {
+    let promoted = plan.daily_takings_cents.keys().filter(|&&index| {
+        let member = &input.town.members[index];
+        member.kind == NodeKind::Phone && !member.is_vendor
+    });
+    let names = Vec::from_iter(promoted.map(|&index| &input.labels[index].name));
+    (!names.is_empty()).then(|| {
+        format!(
+            "the roster lists these residents as vendors because of their sales, so every kiosk learns \
+             their names: {names:?}"
+        )
+    })
 }
 
 /// Writes a row for each member, and then one for each channel. An earlier file stays whole on an error.
@@ -168,7 +206,9 @@ fn describe_forecast(input: &Input, forecast: &Forecast, day_count: f64) -> Stri
     let last_day = format!("DAY {}", day_count.ceil());
     let mut lines = vec![
         format_table(["PURCHASES THAT THE CHANNELS CAN PAY", "DAY 1", &last_day, "ALL"], &[1, 2, 3], rows),
-        "The forecast counts only money. It omits flat batteries, gaps between the kiosks, and reservations."
+        "The forecast assumes that vendors pay half of their takings back to their customers, as wages."
+            .to_owned(),
+        "It counts only money, and omits flat batteries, gaps between the kiosks, and reservations."
             .to_owned(),
     ];
     if forecast.with_another_kiosk.is_none() {

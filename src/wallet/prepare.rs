@@ -1,12 +1,13 @@
 //! `prepare`: reserves money for an outage while the internet still works.
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use meshpay_protocol::text::Target;
+use meshpay_protocol::text::{Contact, Target};
 use meshpay_runtime::model::{
-    PastPurchase, PlannedReservation, Preparation, PrepareRequest, Reservation, ReservationPhase,
-    format_amount, get_variant_name,
+    Channel, ChannelPhase, PastPurchase, PlannedReservation, Preparation, PrepareRequest,
+    Reservation, ReservationPhase, format_amount, get_variant_name,
 };
 use serde_json::json;
 
@@ -63,8 +64,12 @@ pub(super) async fn prepare_wallet(
     let ids = plan.reservations.iter().filter_map(|planned| planned.id);
     let ids = Vec::from_iter(ids.filter(|_| !args.dry_run));
     let results = wait_for_openings(&client, &ids, Duration::from_secs(args.timeout)).await?;
+    let direct_channels = match plan.reservations[..] {
+        [] => list_direct_channels(client.list_channels().await?, &request.purchases),
+        _ => Vec::new(),
+    };
     context.printer.print_outcome(&json!({ "plan": plan, "results": results }), || {
-        describe_preparation(&plan, &results, &payees, args.dry_run)
+        describe_preparation(&plan, &results, &direct_channels, &payees, args.dry_run)
     });
     let count_phase = |phase| results.iter().filter(|it| it.phase == phase).count();
     let is_unfunded = plan.reservations.is_empty() && plan.unfunded_payee_count > 0;
@@ -76,9 +81,22 @@ pub(super) async fn prepare_wallet(
     })
 }
 
+/// Selects those of `channels` that can pay a vendor: a private channel's peer, or a payee of `purchases`.
+fn list_direct_channels(mut channels: Vec<Channel>, purchases: &[PastPurchase]) -> Vec<Channel> {
+    let contacts = purchases.iter().filter_map(|it| it.payee.parse::<Contact>().ok());
+    let keys: HashSet<_> = contacts.map(|contact| contact.key).collect();
+    channels.retain(|channel| {
+        matches!(channel.phase, ChannelPhase::Open | ChannelPhase::Resuming)
+            && channel.own_balance_cents > 0
+            && (channel.is_private || keys.contains(&channel.peer_key))
+    });
+    channels
+}
+
 fn describe_preparation(
     plan: &Preparation,
     results: &[Reservation],
+    direct_channels: &[Channel],
     payees: &Payees,
     is_dry_run: bool,
 ) -> Vec<String> {
@@ -103,6 +121,13 @@ fn describe_preparation(
         ]
     });
     let mut lines = vec![match plan.reservations.len() {
+        0 if plan.unfunded_payee_count == 0 && !direct_channels.is_empty() => {
+            let rows = direct_channels.iter().map(|channel| {
+                [payees.format_node(channel.peer_key), format_amount(channel.own_balance_cents)]
+            });
+            let table = format_table(["PAYEE", "BALANCE"], &[1], rows);
+            format!("Your channels pay these vendors without a reservation:\n{table}")
+        }
         0 if plan.budget_cents == 0 => {
             "This wallet has no money in an open channel to reserve.".into()
         }

@@ -6,5 +6,6 @@ mod join;
 mod page;
 mod plan;
 mod recovery;
+mod remedies;
 mod runbook;
 pub mod status;

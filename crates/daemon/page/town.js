@@ -18,10 +18,10 @@ import { formatShortAddress } from "./payees.js";
 
 export const MEMBERSHIP_PATH = "/v1/town/membership";
 
+/** @type {Record<string, string>} The page lists only the channels that have not opened. */
 const STATE_TEXTS = {
   offered: translate("town.offered"),
   accepted: translate("town.accepted"),
-  opened: translate("town.opened"),
 };
 const PROBLEM_TEXTS = {
   down: translate("town.down"),

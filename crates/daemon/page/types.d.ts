@@ -334,7 +334,7 @@ interface PlannedChannel {
   own_deposit_cents: number;
   peer_deposit_cents: number;
   is_private: boolean;
-  state: "offered" | "accepted" | "opened";
+  state: "offered" | "accepted" | "opened" | "replaced" | "closed";
 }
 
 interface TownStatus {

@@ -5,7 +5,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use meshpay_protocol::NodeKey;
-use meshpay_protocol::ledger::{Action, Signed, SyncRequest};
+use meshpay_protocol::ledger::{Action, ProposalRefusal, Signed, SyncRequest};
 use meshpay_protocol::limits::MAX_CHANNEL_COUNT;
 use meshpay_protocol::state::{Opening, Party, Side};
 use meshpay_protocol::town::{DirectoryEntry, Membership, PlannedChannel, Readiness, Role};
@@ -14,7 +14,9 @@ use crate::error::RequestError;
 use crate::limits::{MAX_DIRECTORY_SIZE, MAX_NAME_BYTES, MEMBER_PAGE_SIZE};
 use crate::records::{Channel, RecordKey, Stage};
 use crate::state::LedgerState;
-use crate::wire::members::{Member, MemberSummary, PendingChannel, ReadinessReport};
+use crate::wire::members::{
+    Member, MemberSummary, PendingChannel, ReadinessReport, ReplacedChannel,
+};
 
 /// An unchanged report is stored this rarely, so that most syncs write nothing.
 const REPORT_INTERVAL: Duration = Duration::from_secs(15 * 60);
@@ -38,9 +40,14 @@ impl Members {
 
     /// Builds the membership of `key`, unless `actions` show that the wallet holds it.
     pub fn build_changed_membership(&self, key: NodeKey, actions: &[Action]) -> Option<Membership> {
-        let member = self.by_key.get(&key)?;
+        let membership = self.build_membership(self.by_key.get(&key)?);
+        let known_digest = find_readiness(actions).map(|readiness| readiness.membership_digest);
+        (known_digest != Some(membership.to_digest())).then_some(membership)
+    }
+
+    fn build_membership(&self, member: &Member) -> Membership {
         let describe_channel = |opening: &Opening| {
-            let peer = self.by_key.get(&find_peer(opening, key)?)?;
+            let peer = self.by_key.get(&find_peer(opening, member.key)?)?;
             let is_anonymous = (member.role, peer.role) == (Role::Kiosk, Role::Resident);
             let peer_name = (!is_anonymous).then(|| peer.name.clone());
             Some(PlannedChannel { opening: opening.clone(), peer_name, peer_role: peer.role })
@@ -49,7 +56,7 @@ impl Members {
             let Member { key, name, role, .. } = &self.by_key[key];
             DirectoryEntry { key: *key, name: name.clone(), role: *role }
         };
-        let membership = Membership {
+        Membership {
             name: member.name.clone(),
             role: member.role,
             channels: member.openings.iter().filter_map(describe_channel).collect(),
@@ -57,9 +64,7 @@ impl Members {
                 Role::Resident => Vec::new(),
                 Role::Vendor | Role::Kiosk => self.directory.iter().map(describe_entry).collect(),
             },
-        };
-        let known_digest = find_readiness(actions).map(|readiness| readiness.membership_digest);
-        (known_digest != Some(membership.to_digest())).then_some(membership)
+        }
     }
 }
 
@@ -158,21 +163,44 @@ impl LedgerState {
         let pending_channels = member.openings.iter().filter_map(|opening| {
             let peer = find_peer(opening, key).filter(|peer| !peers.contains(peer))?;
             let is_proposed_by = |proposer, recipient| {
-                self.find_proposal(proposer, recipient).is_some_and(|it| it.opening == *opening)
+                self.find_proposal(proposer, recipient).is_some_and(|it| {
+                    it.opening == *opening && it.refusal != Some(ProposalRefusal::Declined)
+                })
             };
             let is_proposer = member.role <= self.members.by_key.get(&peer)?.role;
             let is_awaiting_member =
                 is_proposed_by(&peer, &key) || is_proposer && !is_proposed_by(&key, &peer);
-            Some(PendingChannel { peer, is_awaiting_member })
+            let own_deposit = opening.parties[opening.find_side(&key)?].deposit;
+            Some(PendingChannel { peer, is_awaiting_member, own_deposit })
         });
         let open = self.iter_channels(&key).filter(|channel| channel.stage == Stage::Open);
-        let (private, public): (Vec<_>, Vec<_>) = open.partition(|it| it.get_opening().is_private);
+        let open = BTreeMap::from_iter(
+            open.filter_map(|channel| Some((find_peer(channel.get_opening(), key)?, channel))),
+        );
+        let replaced_channels = member.openings.iter().filter_map(|planned| {
+            let (peer, side) = (find_peer(planned, key)?, planned.find_side(&key)?);
+            let channel = open.get(&peer)?;
+            let opening = channel.get_opening();
+            (opening != planned && opening.generation == planned.generation).then(|| {
+                let planned_deposit = planned.parties[side].deposit;
+                ReplacedChannel { peer, planned_deposit, own_deposit: channel.get_deposits()[side] }
+            })
+        });
+        let public = self
+            .iter_channels(&key)
+            .filter(|channel| channel.stage == Stage::Open && !channel.get_opening().is_private);
+        let last_report = self.members.reports.get(&key).copied();
         MemberSummary {
             member: member.clone(),
-            open_channels: public.into_iter().map(list_parties).collect(),
-            has_private_channel: !private.is_empty(),
+            open_channels: public.map(list_parties).collect(),
             pending_channels: pending_channels.collect(),
-            last_report: self.members.reports.get(&key).copied(),
+            replaced_channels: replaced_channels.collect(),
+            account_balance: self.get_balance(&key),
+            last_report,
+            has_current_membership: last_report.is_some_and(|report| {
+                report.readiness.membership_digest
+                    == self.members.build_membership(member).to_digest()
+            }),
         }
     }
 }

@@ -74,7 +74,8 @@ pub struct Readiness {
     /// The view omits the [`Membership`] while it has this digest.
     #[n(0)]
     pub membership_digest: Digest,
-    /// The last expiry of the wallet's open reservations, rounded down to a day.
+    /// Until when the wallet can pay without a kiosk: the last expiry of its open reservations that have money
+    /// left, rounded down to a day. It is far in the future while the wallet has money in a private channel.
     #[n(1)]
     pub reserved_until: Option<Timestamp>,
     /// Whether any channel peer has money on its side.

@@ -96,7 +96,7 @@ pub struct FundingView {
     pub own_opening_amount: Amount,
 }
 
-/// The locks that have arrived for forwarding since the boot.
+/// The last 41 to 80 locks that have arrived for forwarding, or all since the boot if those are fewer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct RelayCounts {
     pub received: u64,

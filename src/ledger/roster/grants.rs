@@ -124,12 +124,25 @@ impl Grants {
         self.accounts.get(&account)?.deposits.get(&id).copied()
     }
 
-    fn find_first_channel(&self, opening: &Opening) -> Option<&Opening> {
+    /// The channels between the ends of `opening`, oldest first.
+    fn iter_pair_channels(
+        &self,
+        opening: &Opening,
+    ) -> impl Iterator<Item = &(Opening, LedgerStatus)> + use<'_> {
         // One end is often a kiosk with thousands of channels.
         let mut keys = opening.parties.map(|party| party.key);
         keys.sort_by_key(|key| self.list_channels(*key).len());
-        let mut earlier = self.list_channels(keys[0]).iter().map(|(opening, _)| opening);
-        earlier.find(|it| it.find_side(&keys[1]).is_some())
+        self.list_channels(keys[0]).iter().filter(move |(it, _)| it.find_side(&keys[1]).is_some())
+    }
+
+    fn find_first_channel(&self, opening: &Opening) -> Option<&Opening> {
+        self.iter_pair_channels(opening).next().map(|(first, _)| first)
+    }
+
+    /// The status of the newest channel between the ends of `opening`.
+    pub fn find_newest_status(&self, opening: &Opening) -> Option<&LedgerStatus> {
+        let newest = self.iter_pair_channels(opening).max_by_key(|(it, _)| it.generation);
+        newest.map(|(_, status)| status)
     }
 
     /// Whether an earlier roster has planned `opening`, so that its deposits go to the accounts.

@@ -39,13 +39,14 @@ pub fn list_changed_members(
         let mut additions = openings_by_key.remove(&key).unwrap_or_default();
         additions.retain(|opening| !openings.contains(opening));
         openings.extend(additions.into_iter().cloned());
-        let (daily_takings, max_takings) = match (row.daily_takings, old) {
+        let inherited = old.filter(|_| !row.is_resident());
+        let (daily_takings, max_takings) = match (row.daily_takings, inherited) {
             (Amount::ZERO, Some(old)) => (old.daily_takings, old.max_takings),
             (amount, _) => (amount, Some(row.max_takings).filter(|it| *it > Amount::ZERO)),
         };
         let is_vendor = row.is_vendor
             || daily_takings > Amount::ZERO
-            || old.is_some_and(|it| it.role == Role::Vendor);
+            || inherited.is_some_and(|it| it.role == Role::Vendor);
         let role = match wallet.contact.kind {
             NodeKind::Kiosk => Role::Kiosk,
             NodeKind::Phone if is_vendor => Role::Vendor,
@@ -64,6 +65,26 @@ pub fn list_changed_members(
         (old != Some(&member)).then_some(Member { version: version + 1, ..member })
     });
     members.collect()
+}
+
+/// Names the `stored` vendors that `roster` turns into residents.
+pub fn describe_role_changes(
+    roster: &Roster,
+    wallets: &[Wallet],
+    stored: &HashMap<NodeKey, Member>,
+) -> Option<String> {
+    let changed = roster.members.iter().zip(wallets).filter(|(row, wallet)| {
+        row.is_resident()
+            && stored.get(&wallet.contact.key).is_some_and(|it| it.role == Role::Vendor)
+    });
+    let names = Vec::from_iter(changed.map(|(row, _)| &row.name));
+    (!names.is_empty()).then(|| {
+        format!(
+            "{} vendors become residents, because their kind is phone. The first are {:?}",
+            names.len(),
+            &names[..names.len().min(MAX_EXAMPLE_COUNT)]
+        )
+    })
 }
 
 pub async fn store_members(

@@ -40,6 +40,8 @@ pub struct Member {
     pub funds: Amount,
     /// Whether a row has the kind `vendor`, which is a phone that sells.
     pub is_vendor: bool,
+    /// Whether a row has the kind `phone`.
+    pub is_phone: bool,
     /// Zero if no row has an estimate.
     pub daily_takings: Amount,
     /// Zero if no row limits the takings of the whole outage.
@@ -144,9 +146,15 @@ impl Member {
             key: None,
             funds,
             is_vendor: false,
+            is_phone: false,
             daily_takings,
             max_takings,
         })
+    }
+
+    /// Whether the rows state that the wallet is no vendor, rather than leave it open.
+    pub fn is_resident(&self) -> bool {
+        self.is_phone && !self.is_vendor && self.daily_takings == Amount::ZERO
     }
 
     fn set_takings(&mut self, daily_takings: Amount, max_takings: Amount) -> Result<(), String> {
@@ -177,6 +185,7 @@ impl Member {
         keys: &mut HashSet<NodeKey>,
     ) -> Result<(), String> {
         self.is_vendor |= kind.eq_ignore_ascii_case("vendor");
+        self.is_phone |= kind.eq_ignore_ascii_case("phone");
         let mut kind = match kind.to_lowercase().as_str() {
             "" => self.kind,
             "phone" | "vendor" => Some(NodeKind::Phone),

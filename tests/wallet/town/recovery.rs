@@ -35,7 +35,6 @@ fn late_statement_of_a_repeated_roster_creates_no_money() {
         fs::rename(town.get_path("homes").join(name), town.get_path(name)).unwrap();
     }
     restore_old_database(&mut town.network, &backup);
-    town.run_setup(ROWS).expect_error(1, "recovering");
     for name in ["market", "hall"] {
         let node = Node { home: Home::new(town.get_path(name)), process: None };
         town.nodes.insert(name.into(), node);
@@ -53,6 +52,16 @@ fn late_statement_of_a_repeated_roster_creates_no_money() {
 }
 
 const PLANNED_ROWS: &str = "ana,,market,50,20";
+
+#[test]
+fn setup_is_refused_while_a_ledger_without_accounts_recovers() {
+    let mut town = Town::start_ledger();
+    town.add_kiosk("market", &[]);
+    town.add_phone("ana", &["market"]);
+    run_recovery_command(&town, &["start"]);
+    town.run_setup(PLANNED_ROWS).expect_error(1, "recovering");
+    assert_eq!(town.get_audit()["supply"], 0);
+}
 
 /// Returns a town whose recovery has ended, and has adopted the planned channel of a lost roster.
 fn recover_planned_channel() -> Town {

@@ -49,6 +49,17 @@ pub struct PendingChannel {
     pub peer: NodeKey,
     /// Whether the member must act next. The end with the higher role waits for its peer's proposal.
     pub is_awaiting_member: bool,
+    /// What the channel takes from the member's account.
+    pub own_deposit: Amount,
+}
+
+/// An open channel that its ends have opened in place of a planned one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplacedChannel {
+    pub peer: NodeKey,
+    pub planned_deposit: Amount,
+    /// The member's deposit, with its refills.
+    pub own_deposit: Amount,
 }
 
 /// One line of the list of members.
@@ -57,8 +68,10 @@ pub struct MemberSummary {
     pub member: Member,
     /// The ends of each channel that is neither closed, disputed nor private, with their deposits and refills.
     pub open_channels: Vec<[Party; 2]>,
-    /// Whether a private channel is open.
-    pub has_private_channel: bool,
     pub pending_channels: Vec<PendingChannel>,
+    pub replaced_channels: Vec<ReplacedChannel>,
+    pub account_balance: Amount,
     pub last_report: Option<ReadinessReport>,
+    /// Whether `last_report` shows that the wallet holds its present membership, with the town's directory.
+    pub has_current_membership: bool,
 }

@@ -37,8 +37,12 @@ pub enum PlannedChannelState {
     Offered { is_proposer: bool },
     /// The peer's consent.
     Accepted,
-    /// Nothing: the pair has or had a channel, on these terms or others.
+    /// Nothing: the channel is open.
     Opened,
+    /// Nothing: the pair has an open channel on other terms.
+    Replaced,
+    /// Nothing: the pair's channel is closing or closed.
+    Closed,
 }
 
 /// What a kiosk or a vendor signs of itself.
@@ -49,7 +53,7 @@ pub struct StatusRecord {
     pub relay_counts: RelayCounts,
     pub battery_percent: Option<u8>,
     pub is_charging: bool,
-    /// The node's own share of its channels, rounded down. Absent unless its user shares it.
+    /// The node's own share of its channels' unreserved money, rounded down. Absent unless its user shares it.
     pub fill_percent: Option<u8>,
 }
 

@@ -7,16 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use meshpay_base::Timestamp;
 use meshpay_protocol::ledger::{AccountView, Action, Proposal, ProposalRefusal};
 use meshpay_protocol::town::{Membership, PlannedChannel, Readiness};
-use meshpay_protocol::{
-    Amount, ChannelId, ChannelView, Engine, NodeKey, ProposalView, ReservationPhase, Store,
-};
+use meshpay_protocol::{Amount, ChannelId, Engine, NodeKey, ProposalView, ReservationPhase, Store};
 use minicbor::{Decode, Encode};
 
+use super::fill_level::ChannelFunds;
 use crate::api::{ApiError, MembershipView, PlannedChannelState, PlannedChannelView};
 
 const DAY_S: u64 = 24 * 60 * 60;
-/// The resolution of a shared fill level.
-const FILL_STEP_PERCENT: u128 = 10;
+/// The reported expiry of the money in a private channel, which has none.
+const NO_EXPIRY: Timestamp = Timestamp(u32::MAX as u64);
 
 #[derive(Debug, Default, Encode, Decode)]
 struct TownRecord {
@@ -91,12 +90,17 @@ impl Enrollment {
     fn build_readiness(&self, engine: &Engine) -> Option<Readiness> {
         let membership_digest = self.get_membership()?.to_digest();
         let open = engine.iter_reservations().filter(|it| it.phase == ReservationPhase::Open);
-        let expiry = open.map(|reservation| reservation.expiry).max();
+        let expiries = open.filter(|it| it.paid < it.capacity).map(|it| it.expiry);
+        let has_private_money = engine.iter_channels().any(|channel| {
+            channel.is_private && channel.is_usable() && channel.own_balance > Amount::ZERO
+        });
+        let expiry = expiries.chain(has_private_money.then_some(NO_EXPIRY)).max();
         Some(Readiness {
             membership_digest,
             reserved_until: expiry.map(|time| Timestamp(time.0 - time.0 % DAY_S)),
-            can_receive: iter_routable_channels(engine).any(|it| it.peer_balance > Amount::ZERO),
-            fill_percent: self.get_shared_fill_percent(engine),
+            can_receive: (engine.iter_channels())
+                .any(|it| it.is_routable() && it.peer_balance > Amount::ZERO),
+            fill_percent: self.measure_shared_funds(engine).map(|it| it.compute_deposit_percent()),
         })
     }
 
@@ -114,7 +118,7 @@ impl Enrollment {
                 None => {
                     self.accepts_roster
                         && membership.role <= channel.peer_role
-                        && !proposals.outgoing.contains(&id)
+                        && !proposals.outgoing.contains_key(&id)
                 }
             };
             is_due.then(|| (id, (channel, proposals.incoming.contains_key(&id))))
@@ -181,32 +185,24 @@ impl Enrollment {
         Ok(())
     }
 
-    /// The share of the channels' money that can no longer come to this node, if its user shares it.
+    /// How full the channels are for a customer without a reservation, if the node's user shares it.
     pub fn get_shared_fill_percent(&self, engine: &Engine) -> Option<u8> {
-        if !self.record.is_fill_level_shared {
-            return None;
-        }
-        let (mut total, mut room) = (0, 0);
-        for channel in iter_routable_channels(engine) {
-            let inbound =
-                u128::from(channel.peer_balance.0) + u128::from(channel.funding.incoming_amount.0);
-            room += inbound;
-            total += inbound
-                + u128::from(channel.own_balance.0)
-                + u128::from(channel.funding.outgoing_amount.0);
-        }
-        // A funding lock still holds the vouchers that are paid and not redeemed.
-        let unredeemed =
-            engine.iter_incoming_reservations().map(|it| it.paid.saturating_sub(it.redeemed));
-        room = room.saturating_sub(unredeemed.sum::<Amount>().0.into());
-        let percent = ((total - room) * 100).checked_div(total).unwrap_or(100);
-        Some((percent - percent % FILL_STEP_PERCENT) as u8)
+        self.measure_shared_funds(engine).map(|funds| funds.compute_sales_percent())
+    }
+
+    fn measure_shared_funds(&self, engine: &Engine) -> Option<ChannelFunds> {
+        self.record.is_fill_level_shared.then(|| ChannelFunds::measure(engine))
     }
 
     /// What the planned channels that have not opened will take from the account.
     pub fn sum_unopened_deposits(&self, engine: &Engine) -> Amount {
         let channels = self.describe_membership(engine).into_iter().flat_map(|it| it.channels);
-        let unopened = channels.filter(|channel| channel.state != PlannedChannelState::Opened);
+        let unopened = channels.filter(|channel| {
+            matches!(
+                channel.state,
+                PlannedChannelState::Offered { .. } | PlannedChannelState::Accepted
+            )
+        });
         unopened.map(|channel| channel.own_deposit).sum()
     }
 
@@ -217,18 +213,23 @@ impl Enrollment {
                 (channel.opening.to_channel_id(), channel.opening.find_side(&self.own_key)?);
             let is_proposer = membership.role <= channel.peer_role;
             let has_agreed = match is_proposer {
-                true => proposals.outgoing.contains(&id),
+                // The ledger hides a declined proposal from its recipient, so only a new one can open.
+                true => (proposals.outgoing.get(&id))
+                    .is_some_and(|refusal| *refusal != Some(ProposalRefusal::Declined)),
                 false => self.is_accepted(id),
             };
-            let state = match has_agreed {
-                _ if self.is_opened(engine, channel) => PlannedChannelState::Opened,
-                true => PlannedChannelState::Accepted,
-                false => PlannedChannelState::Offered { is_proposer },
+            let peer = channel.opening.parties[side.opposite()];
+            let state = match engine.get_channel_with(peer.key.to_address()) {
+                Some(newest) if !newest.is_usable() => PlannedChannelState::Closed,
+                Some(newest) if newest.id != id => PlannedChannelState::Replaced,
+                Some(_) => PlannedChannelState::Opened,
+                None if has_agreed => PlannedChannelState::Accepted,
+                None => PlannedChannelState::Offered { is_proposer },
             };
             Some(PlannedChannelView {
                 id,
                 own_deposit: channel.opening.parties[side].deposit,
-                peer: channel.opening.parties[side.opposite()],
+                peer,
                 is_private: channel.opening.is_private,
                 peer_name: channel.peer_name.clone(),
                 peer_role: channel.peer_role,
@@ -245,15 +246,11 @@ impl Enrollment {
     }
 }
 
-fn iter_routable_channels(engine: &Engine) -> impl Iterator<Item = ChannelView> {
-    engine.iter_channels().filter(ChannelView::is_routable)
-}
-
 /// The proposals of the last view, by their channel ids.
 #[derive(Default)]
 struct Proposals {
     incoming: BTreeMap<ChannelId, Option<ProposalRefusal>>,
-    outgoing: BTreeSet<ChannelId>,
+    outgoing: BTreeMap<ChannelId, Option<ProposalRefusal>>,
 }
 
 impl Proposals {
@@ -261,7 +258,7 @@ impl Proposals {
         let mut proposals = Self::default();
         for ProposalView { id, is_outgoing, refusal, .. } in engine.iter_proposals() {
             if is_outgoing {
-                proposals.outgoing.insert(id);
+                proposals.outgoing.insert(id, refusal);
             } else {
                 proposals.incoming.insert(id, refusal);
             }

@@ -12,6 +12,8 @@
 //! disk gets it back in the resume. After a boot, an incoming lock without a forward is released only
 //! once downstream has countersigned a fence, which voids any add that another disk still holds.
 
+mod counts;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -40,7 +42,7 @@ pub(super) struct Relay {
 
 /// The counts affect no rule, so they must not tell two states of a model check apart.
 #[derive(Clone, Debug, Default)]
-struct UncomparedCounts(RelayCounts);
+struct UncomparedCounts(counts::RecentCounts);
 
 impl PartialEq for UncomparedCounts {
     fn eq(&self, _: &Self) -> bool {
@@ -60,7 +62,7 @@ type RankKey = (ChannelId, LockReference);
 
 impl Relay {
     pub fn get_counts(&self) -> RelayCounts {
-        self.counts.0
+        self.counts.0.sum_periods()
     }
 
     /// Forwards, or else releases, a lock that arrived for the first time (P3).
@@ -91,9 +93,8 @@ impl Relay {
             self.forwarded.insert(key, (source, reference));
             Ok(())
         });
-        self.counts.0.received += 1;
+        self.counts.0.count_lock(result.is_err());
         if let Err(cause) = result {
-            self.counts.0.refused += 1;
             scope.channels.release_lock(reference, incoming, cause);
             scope.channels.mark_refundable(reference, LockFingerprint::new(incoming));
         }

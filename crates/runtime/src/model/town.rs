@@ -7,7 +7,7 @@ use meshpay_protocol::{ChannelId, NodeKey};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Message, Text, format_duration};
+use super::{ErrorBody, ErrorCode, Message, Text, format_duration};
 
 /// From this fill level on, a vendor is running full.
 const MIN_FULL_PERCENT: u8 = 80;
@@ -62,8 +62,12 @@ pub enum PlannedChannelState {
     Offered,
     /// The peer.
     Accepted,
-    /// Nothing: the two have or had a channel.
+    /// Nothing: the channel is open.
     Opened,
+    /// Nothing: the two have an open channel with other deposits.
+    Replaced,
+    /// Nothing: the channel of the two is closing or closed.
+    Closed,
 }
 
 impl From<api::PlannedChannelView> for PlannedChannel {
@@ -80,6 +84,8 @@ impl From<api::PlannedChannelView> for PlannedChannel {
                 api::PlannedChannelState::Offered { .. } => PlannedChannelState::Offered,
                 api::PlannedChannelState::Accepted => PlannedChannelState::Accepted,
                 api::PlannedChannelState::Opened => PlannedChannelState::Opened,
+                api::PlannedChannelState::Replaced => PlannedChannelState::Replaced,
+                api::PlannedChannelState::Closed => PlannedChannelState::Closed,
             },
         }
     }
@@ -110,6 +116,18 @@ pub struct JoinRequest {
     /// The channels that the user has seen. No other is accepted.
     #[schema(value_type = Vec<String>)]
     pub channel_ids: Vec<ChannelId>,
+}
+
+impl ErrorBody {
+    /// Converts the error of the ledger sync that precedes a [`JoinRequest`]. A gateway would repeat only that sync,
+    /// which holds no consent, so it must not count as queued.
+    pub fn into_join_error(self) -> Self {
+        if self.code != ErrorCode::Queued {
+            return self;
+        }
+        let message = "nothing was accepted, since no gateway reaches the ledger now; repeat the request while one does";
+        Self::new(ErrorCode::LedgerUnreachable, message)
+    }
 }
 
 /// The switch that shares the fill level, in steps of 10%.
@@ -144,7 +162,7 @@ pub struct MemberStatus {
     pub record_age_s: Option<u64>,
     /// Only a kiosk reports this and the next four fields.
     pub uptime_s: Option<u64>,
-    /// The locks that it was asked to forward since its start.
+    /// The recent locks that it was asked to forward, at most 80.
     pub relay_count: Option<u64>,
     /// Those among them that it refused at once.
     pub refused_relay_count: Option<u64>,

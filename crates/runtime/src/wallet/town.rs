@@ -17,7 +17,7 @@ impl Wallet {
     /// Accepts planned channels at the ledger. Each opens once its peer has accepted it too. A repeat
     /// accepts nothing twice.
     pub async fn join_town(&self, JoinRequest { channel_ids }: JoinRequest) -> Answer<Membership> {
-        self.visit_ledger().await?;
+        self.visit_ledger().await.map_err(ErrorBody::into_join_error)?;
         let view = self.request_membership(Request::GetMembership).await?;
         let offered = Vec::from_iter(view.channels.into_iter().filter(|channel| {
             matches!(channel.state, api::PlannedChannelState::Offered { .. })

@@ -239,6 +239,26 @@ fn vendor_reports_a_rounded_fill_level_only_while_it_shares_it() {
 }
 
 #[test]
+fn vendor_is_full_once_sales_have_taken_the_room_beside_its_reservations() {
+    let mut network = start_line_in_storm();
+    set_sharing(&mut network, 4, true);
+    network.open_reservation(RESIDENT, 4, 2000);
+    let measure_fill_percent =
+        |network: &mut TestNetwork| run_round(network, KIOSK)(4).record.unwrap().0.fill_percent;
+    assert_eq!(measure_fill_percent(&mut network), Some(50));
+    let room = network.list_channels(4)[0].peer_balance;
+    network.pay_invoice(3, 4, room.0);
+    assert_eq!(measure_fill_percent(&mut network), Some(100));
+}
+
+#[test]
+fn kiosk_reports_only_its_recent_locks() {
+    let mut network = start_line_in_storm();
+    (0..90).for_each(|_| drop(network.pay_invoice(2, 4, 1)));
+    assert_eq!(run_round(&mut network, KIOSK)(3).record.unwrap().0.relay_counts.received, 50);
+}
+
+#[test]
 fn vendor_answers_no_kiosk_that_its_directory_lacks() {
     let mut setup = Setup::create_line(3);
     setup.configs[KIOSK].is_gateway = false;

@@ -1,0 +1,13 @@
+# A planned channel that was declined once never opened
+
+**Found by:** a tester of the operator's tools.
+
+**Symptom:** Both ends showed `accepted`, and `town check` prescribed `town join` for the end at which it did nothing.
+
+**Cause:** The ledger hides a declined proposal from its recipient. The proposer and the ledger's summary counted it as a standing consent.
+
+**Fix:** A declined proposal is `offered` again at its proposer, whom `town check` names. Proposing again without the user lost: it would undo each decline at once.
+
+**Cost:** None.
+
+**Tests:** `declined_channel_is_offered_again_to_its_proposer`.
