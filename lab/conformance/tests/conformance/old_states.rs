@@ -87,3 +87,13 @@ fn channel_that_has_resumed_since_the_restore_is_forced_closed() {
     }
     assert!(matches!(list_statuses(&world, 0)[..], [LedgerStatus::Closed(_)]));
 }
+
+#[test]
+#[should_panic(expected = "the sync has closed the channel")]
+fn restored_channel_stays_open_if_its_peer_answers_just_after_the_first_sync() {
+    let mut world = create_old_backups(true);
+    world.restore_files(2);
+    world.sync_ledger(2);
+    world.deliver_all();
+    assert_eq!(list_statuses(&world, 2), [LedgerStatus::Open], "the sync has closed the channel");
+}
