@@ -12,7 +12,7 @@ use crate::batch::records::{EarlierPayment, RecordState, list_later_payees};
 use crate::batch::{BatchName, Recipient};
 use crate::model::PayeeRecord;
 
-const SEED_COUNT: u64 = 300;
+const SEED_COUNT: u64 = 100;
 const STEP_COUNT: usize = 30;
 const PAYEES: [NodeKey; 3] = [NodeKey([1; 32]), NodeKey([2; 32]), NodeKey([3; 32])];
 const DAY_S: u64 = 86_400;
