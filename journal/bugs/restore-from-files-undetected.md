@@ -12,7 +12,9 @@ and `init` wrote none. `tokens.toml` recorded its own inode, which ext4 reuses.
 **Fix.** The ledger's numbered marker moved to `meshpay-platform`, and now guards the ledger, the channel list, the store, `tokens.toml` and the new `api.history`. A change creates the next marker, writes
 its id into the guarded file, and removes the old marker. If that has another hard link, it gets a byte first, so that it never matches again.
 
-- The store's marker changes at a boot, an orderly stop, a write of the list, a final failure, and a hub's redeem or end (S9h). A peer's signature exposes every other change at the resume.
+- The store's marker changes at a boot, an orderly stop, a write of the list, a final failure, and a hub's redeem or end (S9h). Half a second after any other commit it changes too, beside the commits. The first version left those to the peers' signatures,
+  and a tester of the fix lost a sale of 30.00 to that: offline, the marker never changed, and the absent peer exposed nothing.
+- The first boot takes over the restores that format 5 has recorded. A backup of format 5 gets a new `api.token`. `token` refuses to edit under a running node of format 5. The same tester found all three.
 - A store that mismatches counts as old for H5b and L8c, and pays no unmarked id (S8d). Its history is not marked as lost, so a moved home still runs batches and ends its invoices.
 - `api.history` lists the hashes of the owner's tokens. A start with a revoked token, or with a copied list, draws a new token.
 - `init` writes a marker. A provisioned home gets none, since it is made to be copied to its device.
@@ -26,9 +28,9 @@ its id into the guarded file, and removes the old marker. If that has another ha
 | A copy has lost history | Every moved home would refuse batches, and show its open invoices as `unknown`. |
 | A certificate with the node's own signature proves a restore | A peer could certify an opening that the ledger never funded, for a node that has no pinned key. |
 
-**Cost.** Each of those changes takes three more syncs: the new marker, and its directory twice. A write of the list takes six. A successful payment takes none, except for a hub's redeem.
+**Cost.** Each of those changes takes three more syncs: the new marker, and its directory twice. A write of the list takes six. A successful payment waits for none, except for a hub's redeem, but a busy node makes up to two replacements a second.
 A home that was moved to another disk equals a restored one: from then on a chosen id needs `--first` or `may_retry`, and it gets a new `api.token`.
-Without birth times, `chown` or `chmod` of a marker has the same effect. A disk image stays undetected.
+Without birth times, `chown` or `chmod` of a marker has the same effect. A disk image stays undetected, and so does a backup over the home that lacks only the last half second before a crash.
 
 **Tests.** `crates/runtime/src/copy_marker/tests.rs` puts back every subset of the files of each change by six methods, and `no_restore_of_ledger_files_pays_a_withdrawal_twice` does so for a ledger.
 `tests/wallet/recovery/file_restores.rs` has each symptom on real processes, and the upgrade. The model `failed-id-on-copy` finds the defect `RetryOnCopiedStore`.

@@ -16,7 +16,7 @@ its newer state, or once the user forces the close. Both boots are stored, so th
 | Ignore a lock whose claim is worth nothing | An old store does not know the lock's later claims. |
 | Start no window after any boot | A plain reboot would then let an absent peer freeze a channel until its user acts. |
 
-**Cost.** If the peer is gone for good, the money of such a channel waits for `channel close --force --accept-risk`. A channel whose peer is in reach is still closed, at the right balances, if the first sync precedes its resume.
+**Cost.** If the peer is gone for good, the money of such a channel waits for `channel close --force --accept-risk`, which `channel list` names. That includes a home that was only moved to another disk, since it equals a restored one. A channel whose peer is in reach is still closed, at the right balances, if the first sync precedes its resume.
 An undetected disk image equals a reboot, and still starts the window.
 
 **Tests.** The models `old-lock-at-payer`, `-relay` and `-payee` (defect `ForceOldState`) and `withheld-settlement`. `lab/conformance/tests/conformance/old_states.rs` varies the node, the kind of lock and a reboot.

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use meshpay_protocol::CopyMarkerId;
 use meshpay_protocol::codec::Digest;
 
-use crate::directory::{create_private_file, hash_metadata, sync_parent_directory};
+use crate::directory::{create_private_file, hash_metadata, inherit_owner, sync_parent_directory};
 
 /// Formats 3 to 5 ended the name of a channel list's marker with this many hexadecimal digits.
 const UNNUMBERED_SUFFIX_LENGTH: usize = 16;
@@ -97,7 +97,10 @@ impl CopyMarkers {
 
     /// Creates the marker `number`, durably.
     pub fn create_marker(&self, number: u64) -> io::Result<CopyMarkerFile> {
-        create_private_file(&self.build_path(number))?.sync_all()?;
+        let path = self.build_path(number);
+        let file = create_private_file(&path)?;
+        inherit_owner(&file, &path)?;
+        file.sync_all()?;
         self.sync_name(number)
     }
 

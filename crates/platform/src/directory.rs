@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
@@ -114,4 +114,17 @@ pub fn hash_metadata(metadata: &Metadata) -> Digest {
     let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     let time = birth_time.ok_or((metadata.ctime(), metadata.ctime_nsec()));
     hash("witness", &(metadata.ino(), time))
+}
+
+/// If root has created `file` at `path`, gives it to the owner of its directory, whose node must be able to read it.
+pub fn inherit_owner(file: &File, path: &Path) -> io::Result<()> {
+    if file.metadata()?.uid() != 0 {
+        return Ok(());
+    }
+    let directory = fs::metadata(path.with_file_name("."))?;
+    if directory.uid() == 0 {
+        Ok(())
+    } else {
+        fchown(file, Some(directory.uid()), Some(directory.gid()))
+    }
 }

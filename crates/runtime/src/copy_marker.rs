@@ -1,7 +1,7 @@
 //! Tells the channel list and the store that a node wrote last from copies, which may lack later changes (S9).
 //!
 //! Each has a copy marker in the home. Every write of the list replaces that of the list. That of the store is
-//! replaced by a boot, a stop and each batch that needs it, before the batch has any effect.
+//! replaced by a boot, a stop and each batch that needs it, before the batch has any effect, and shortly after any other batch.
 
 #[cfg(test)]
 mod tests;

@@ -2,12 +2,12 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 
-use meshpay_platform::directory;
+use meshpay_platform::directory::{self, inherit_owner};
 pub(crate) use meshpay_platform::directory::{create_private_file, sync_parent_directory};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
@@ -147,17 +147,4 @@ pub(crate) fn replace_file(path: &Path, content: &[u8], is_durable: bool) -> Res
         if is_durable { sync_parent_directory(path) } else { Ok(()) }
     });
     result.map_err(HomeError::wrap_io(path))
-}
-
-/// If root has created `file` at `path`, gives it to the owner of its directory, whose node must be able to read it.
-fn inherit_owner(file: &File, path: &Path) -> io::Result<()> {
-    if file.metadata()?.uid() != 0 {
-        return Ok(());
-    }
-    let directory = fs::metadata(path.with_file_name("."))?;
-    if directory.uid() == 0 {
-        Ok(())
-    } else {
-        fchown(file, Some(directory.uid()), Some(directory.gid()))
-    }
 }

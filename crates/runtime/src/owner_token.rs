@@ -28,7 +28,8 @@ impl Home {
         let file = MarkedFile::new(self, "api.history", "api.witness-");
         let mut token = self.read_token()?;
         let (mut history, is_exposed) = match file.read_content::<TokenHistory>() {
-            Ok(Content::Current(history)) => (history, false),
+            // A backup of format 5 has no such file, so the current one survives its restore.
+            Ok(Content::Current(history)) => (history, is_channel_list_copy(self)),
             // A release without this file has served the page, so a browser may store its token at the API's address.
             Ok(Content::Unmarked(history)) => {
                 (history, self.get_store_path().exists() || is_channel_list_copy(self))

@@ -141,10 +141,10 @@ impl Drop for NodeRuntime {
 }
 
 impl NodeRuntime {
-    /// The most blocking tasks of a node at a time: a commit, and a read and an edit of the address
-    /// book. With fewer blocking threads in the tokio runtime, a commit can wait for the others.
+    /// The most blocking tasks of a node at a time: a commit, a replacement of the copy marker, and a read and an edit of the
+    /// address book. With fewer blocking threads in the tokio runtime, a commit can wait for the others.
     /// No task on those threads may wait for the network, as tokio's name lookups do.
-    pub const MAX_BLOCKING_TASK_COUNT: usize = 3;
+    pub const MAX_BLOCKING_TASK_COUNT: usize = 4;
 
     /// Locks `home`, inside a tokio runtime. With a `seed`, the home needs no key file.
     pub fn open(home: Home, config: Config, seed: Option<&[u8; 32]>) -> Result<Self, RunError> {

@@ -9,9 +9,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
+use meshpay_protocol::ledger::ChannelList;
 use serde::{Deserialize, Serialize};
 
-use crate::files::FileLock;
+use crate::files::{FileLock, read_bytes};
 use crate::marked_file::{Content, MarkedFile};
 use crate::{Home, HomeError};
 
@@ -65,6 +66,9 @@ pub enum TokenError {
     /// The file is full.
     #[error("the limit of {MAX_TOKEN_COUNT} tokens is reached; revoke one")]
     LimitReached,
+    /// The running node is of format 5, and would take the new file for an invalid one.
+    #[error("the running node is of an earlier release; restart it with this one first")]
+    OutdatedNode,
     /// The file cannot be read or written.
     #[error(transparent)]
     Home(#[from] HomeError),
@@ -89,13 +93,14 @@ fn read_file_id(path: &Path) -> io::Result<String> {
 /// The scoped tokens of one home.
 #[derive(Clone, Debug)]
 pub struct TokenFile {
+    home: Home,
     file: MarkedFile,
 }
 
 impl TokenFile {
     /// Names the file without accessing it.
     pub fn new(home: &Home) -> Self {
-        Self { file: MarkedFile::new(home, FILE_NAME, "tokens.witness-") }
+        Self { home: home.clone(), file: MarkedFile::new(home, FILE_NAME, "tokens.witness-") }
     }
 
     /// Returns the valid tokens in the order of their creation.
@@ -155,6 +160,13 @@ impl TokenFile {
         &self,
         edit: impl FnOnce(&mut Vec<ScopedToken>) -> Result<T, TokenError>,
     ) -> Result<T, TokenError> {
+        // A node of this release converts its channel list when it boots.
+        let list_bytes = read_bytes(&self.home.get_channel_list_path());
+        if list_bytes.is_ok_and(|bytes| !ChannelList::is_current_format(&bytes))
+            && self.home.is_in_use()
+        {
+            return Err(TokenError::OutdatedNode);
+        }
         let _lock = FileLock::acquire_beside(self.file.get_path(), LOCK_TIMEOUT)?;
         let mut tokens = self.list_tokens()?;
         let result = edit(&mut tokens)?;

@@ -370,6 +370,14 @@ impl World {
         self.replace_disk(node, disk);
     }
 
+    /// As [`restore_files`](Self::restore_files) under release 0.5, which marked only the channel list.
+    pub fn restore_files_before_upgrade(&mut self, node: NodeIndex) {
+        let host = &self.hosts[node];
+        let mut disk = Disk::clone(host.backup.as_ref().expect("the node has a backup"));
+        (disk.list.is_restored, disk.list.copy_nonce) = (true, host.node.boot_count.into());
+        self.replace_disk(node, disk);
+    }
+
     /// Reboots `node` with other limits for funding locks.
     pub fn set_funding_limits(&mut self, node: NodeIndex, limits: FundingLimits) {
         self.hosts[node].node.edit(|node| node.config.funding = limits);

@@ -25,8 +25,7 @@ fn files_that_root_writes_belong_to_the_owner_of_the_home() {
         &["payee", "add", "Bakery", &address],
     ] {
         node.run(arguments).expect_code(0);
-        // The node reads only the metadata of a copy marker.
-        for path in list_paths().filter(|path| !path.to_string_lossy().contains(".witness-")) {
+        for path in list_paths() {
             let uid = path.metadata().unwrap().uid();
             assert_eq!(uid, SERVICE_UID, "{} after {arguments:?}", path.display());
         }

@@ -37,6 +37,16 @@ fn restore_home(node: &mut Node, script: &str) {
     node.start();
 }
 
+/// Waits until `node` has none of the store's copy markers that its backup has.
+fn wait_for_new_store_marker(node: &Node) {
+    let home = node.home.get_directory();
+    let entries = fs::read_dir(home.with_added_extension("backup")).unwrap();
+    let names = entries.map(|entry| entry.unwrap().file_name());
+    for name in names.filter(|name| name.to_string_lossy().starts_with("store.witness-")) {
+        wait_until("the store's copy marker is replaced", || !home.join(&name).exists());
+    }
+}
+
 fn is_store_taken_for_copy(node: &Node) -> bool {
     node.get_process().get_log().contains("the store was restored, copied or lost")
 }
@@ -179,14 +189,17 @@ fn restored_vendor_starts_no_dispute_window_with_its_old_state() {
     network.pay_invoice(0, 1, "30.00");
     network.wait_until_idle();
     network.nodes[0].kill();
+    wait_for_new_store_marker(&network.nodes[1]);
+    network.nodes[1].kill();
     network.start_ledger();
     network.advance_ledger_clock(80 * day);
-    restore_home(&mut network.nodes[1], REPLACE_HOME);
+    restore_home(&mut network.nodes[1], OVERWRITE_HOME);
     for _ in 0..3 {
         (0..2).for_each(|_| _ = network.nodes[1].run_json(&["channel", "sync"]));
         network.advance_ledger_clock(20 * day);
     }
     assert_ne!(find_channel(&network, 1, 0)["phase"], "closed", "the old state was paid out");
+    assert_contains(&network.nodes[1].run(&["channel", "list"]).stdout, "--accept-risk");
 
     network.nodes[0].start();
     assert_eq!(wait_for_payout(&network, [1, 0]), DEPOSIT_CENTS + 3000);
@@ -202,7 +215,8 @@ fn town_of_version_5_is_no_copy_until_its_files_are_put_back() {
         node.start();
         assert!(!is_store_taken_for_copy(node));
         assert!(!node.run(&["status"]).expect_code(0).stdout.contains("restored or copied"));
-        assert_eq!(tokens.each_ref().map(|token| get_info(node, token).status), [200; 2]);
+        // The upgrade replaces the owner's token, which the page of release 0.5 may have exposed.
+        assert_eq!(tokens.each_ref().map(|token| get_info(node, token).status), [200, 401]);
         node.run_json(&["token", "create", name, "--scope=till"]);
         node.kill();
     }
@@ -216,4 +230,37 @@ fn town_of_version_5_is_no_copy_until_its_files_are_put_back() {
         assert_eq!(get_info(node, &tokens[0]).status, 401, "{script}");
     }
     assert_eq!(get_info(node, &tokens[1]).status, 401);
+}
+
+#[test]
+fn backup_that_lacks_only_a_saved_payment_is_detected_after_a_kill() {
+    let mut network = Network::start_line(2);
+    back_up_home(&network.nodes[1]);
+    network.pay_invoice(0, 1, "1.00");
+    wait_for_new_store_marker(&network.nodes[1]);
+    restore_home(&mut network.nodes[1], OVERWRITE_HOME);
+    assert!(is_store_taken_for_copy(&network.nodes[1]));
+}
+
+#[test]
+fn backup_of_version_5_revives_no_token_that_was_revoked_before_the_upgrade() {
+    let (mut network, _) = unpack_town(VERSION_5);
+    let node = &mut network.nodes[0];
+    let revoked_token = node.home.read_token().unwrap();
+    run_script(node, "cp -a $1 $1.backup");
+    fs::write(node.home.get_token_path(), "a".repeat(32)).unwrap();
+    node.start();
+    restore_home(node, OVERWRITE_HOME);
+    assert_eq!(get_info(node, &revoked_token).status, 401);
+}
+
+#[test]
+fn token_command_changes_nothing_under_a_running_node_of_version_5() {
+    let (network, _) = unpack_town(VERSION_5);
+    let (node, arguments) = (&network.nodes[3], ["token", "revoke", "front"]);
+    let lock = fs::File::open(node.home.get_directory().join("home.lock")).unwrap();
+    lock.lock().unwrap();
+    node.run(&arguments).expect_error(1, "restart it");
+    lock.unlock().unwrap();
+    node.run(&arguments).expect_code(0);
 }

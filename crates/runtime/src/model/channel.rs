@@ -183,6 +183,7 @@ fn explain_phase(view: &api::ChannelView) -> Text {
     match view.phase {
         api::ChannelPhase::Resuming => Text::ChannelResuming,
         api::ChannelPhase::Open => Text::ChannelOpen,
+        api::ChannelPhase::Closing if view.is_frozen => Text::ChannelFrozen,
         api::ChannelPhase::Closing => Text::ChannelClosing,
         api::ChannelPhase::Disputed { .. } => Text::ChannelDisputed,
         api::ChannelPhase::Closed { .. } if view.locks.len() + view.funding.lock_count > 0 => {

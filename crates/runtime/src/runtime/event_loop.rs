@@ -2,8 +2,8 @@
 //! slow sync; the node itself holds back whatever depends on them.
 
 use std::collections::{BTreeSet, HashMap};
-use std::sync::Arc;
-use std::time::Instant;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use meshpay_node::api::{Request, Response, WalletEvent};
 use meshpay_node::{
@@ -23,6 +23,8 @@ use crate::model::{ErrorBody, ErrorCode, Text};
 
 /// Requests that the node has not answered, and whose client still waits.
 const MAX_OPEN_REQUEST_COUNT: usize = 16_384;
+/// How long after a commit the store's copy marker is replaced at the latest. No payment waits for that (S9).
+const COPY_MARKER_DELAY: Duration = Duration::from_millis(500);
 
 pub(super) struct EventLoop<'a, L> {
     runtime: &'a mut NodeRuntime,
@@ -32,6 +34,14 @@ pub(super) struct EventLoop<'a, L> {
     /// At most one commit and one ledger sync, and the syncs that the node forwards.
     tasks: JoinSet<Result<Input, Fault>>,
     is_committing: bool,
+    /// Whether the running or last commit keeps the store's copy marker.
+    is_commit_unmarked: bool,
+    /// Present while a finished commit is newer than the store's copy marker.
+    copy_marker_deadline: Option<tokio::time::Instant>,
+    /// At most one replacement of that marker, which runs beside the commits.
+    copy_marker_task: JoinSet<Result<(), Fault>>,
+    /// Held during each replacement of that marker.
+    copy_marker_lock: Arc<Mutex<()>>,
     replies: HashMap<RequestId, ReplySender>,
     request_count: u64,
     /// What the node was last told.
@@ -57,6 +67,10 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
             store,
             tasks,
             is_committing: false,
+            is_commit_unmarked: false,
+            copy_marker_deadline: None,
+            copy_marker_task: JoinSet::new(),
+            copy_marker_lock: Arc::default(),
             replies,
             request_count: 0,
             device_status,
@@ -68,6 +82,7 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
     pub async fn run(mut self) -> Result<(), Fault> {
         let result = self.handle_inputs().await;
         self.tasks.shutdown().await;
+        self.copy_marker_task.shutdown().await;
         self.runtime.handle.disconnect_subscribers();
         if let Err(Fault::Device(cause)) = &result {
             let message = format!("the node's storage failed during the request: {cause}");
@@ -85,7 +100,15 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
             // Under a flood of datagrams no branch below is ever pending.
             tokio::task::coop::consume_budget().await;
             let NodeRuntime { calls, commands, timer, .. } = &mut *self.runtime;
+            let marker_deadline =
+                self.copy_marker_deadline.filter(|_| self.copy_marker_task.is_empty());
             tokio::select! {
+                Some(()) = sleep_until_deadline(marker_deadline) => {
+                    self.copy_marker_deadline = None;
+                    let task = self.prepare_commit(create_marker_batch());
+                    self.copy_marker_task.spawn_blocking(task);
+                }
+                Some(joined) = self.copy_marker_task.join_next() => unwrap_joined(joined)?,
                 () = self.links.wait_for_activity() => {}
                 () = timer.sleep_until(self.node.get_next_deadline()) => {
                     self.dispatch_input(Input::Timeout)?;
@@ -109,8 +132,14 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         &mut self,
         joined: Result<Result<Input, Fault>, JoinError>,
     ) -> Result<(), Fault> {
-        let input = joined.unwrap_or_else(|it| std::panic::resume_unwind(it.into_panic()))?;
-        self.is_committing &= !matches!(input, Input::Committed);
+        let input = unwrap_joined(joined)?;
+        if matches!(input, Input::Committed) {
+            self.is_committing = false;
+            if self.is_commit_unmarked {
+                self.copy_marker_deadline
+                    .get_or_insert(tokio::time::Instant::now() + COPY_MARKER_DELAY);
+            }
+        }
         self.dispatch_input(input)
     }
 
@@ -121,8 +150,7 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
             self.drain_outputs()?;
             if !self.is_committing {
                 // Every copy of the running node's store must mismatch, whatever it lacks (S9).
-                let batch = WriteBatch { needs_new_copy_marker: true, ..WriteBatch::default() };
-                return commit_batch(&self.runtime.home, &self.store, batch);
+                return self.prepare_commit(create_marker_batch())();
             }
             let joined = self.tasks.join_next().await.expect("a commit is in progress");
             self.finish_task(joined)?;
@@ -278,13 +306,22 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         self.runtime.handle.set_link_status((links, warnings));
     }
 
+    /// Returns a blocking task that makes `batch` durable.
+    fn prepare_commit(&self, batch: WriteBatch) -> Box<dyn FnOnce() -> Result<(), Fault> + Send> {
+        let (home, store) = (self.runtime.home.clone(), self.store.clone());
+        let lock = batch.needs_new_copy_marker.then(|| self.copy_marker_lock.clone());
+        Box::new(move || {
+            let _guard = lock.as_ref().map(|lock| lock.lock().expect("a panic ends the node"));
+            commit_batch(&home, &store, batch)
+        })
+    }
+
     fn start_commit(&mut self, batch: WriteBatch) {
-        let (home, handle) = (self.runtime.home.clone(), self.runtime.handle.clone());
-        let store = self.store.clone();
-        self.is_committing = true;
+        (self.is_committing, self.is_commit_unmarked) = (true, !batch.needs_new_copy_marker);
+        let (task, handle) = (self.prepare_commit(batch), self.runtime.handle.clone());
         self.tasks.spawn_blocking(move || {
             let start = Instant::now();
-            commit_batch(&home, &store, batch)?;
+            task()?;
             handle.metrics.commit_duration.observe(start.elapsed().as_secs_f64());
             Ok(Input::Committed)
         });
@@ -343,6 +380,20 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
             Ok(Input::LedgerForwarded { id, result })
         });
     }
+}
+
+fn create_marker_batch() -> WriteBatch {
+    WriteBatch { needs_new_copy_marker: true, ..WriteBatch::default() }
+}
+
+/// Returns `None` at once without a `deadline`.
+async fn sleep_until_deadline(deadline: Option<tokio::time::Instant>) -> Option<()> {
+    tokio::time::sleep_until(deadline?).await;
+    Some(())
+}
+
+fn unwrap_joined<T>(joined: Result<T, JoinError>) -> T {
+    joined.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }
 
 fn log_event(event: &WalletEvent) {

@@ -97,3 +97,35 @@ fn restored_channel_stays_open_if_its_peer_answers_just_after_the_first_sync() {
     world.deliver_all();
     assert_eq!(list_statuses(&world, 2), [LedgerStatus::Open], "the sync has closed the channel");
 }
+
+#[test]
+fn restore_that_release_0_5_has_detected_starts_no_window_after_the_upgrade() {
+    let mut world = World::new(&Setup::build_line(2));
+    world.reserve(&[0, 1], 10);
+    world.deliver_all();
+    world.back_up(1);
+    world.pay(&[0, 1], 30);
+    world.deliver_all();
+    world.restore_files_before_upgrade(1);
+    world.sync_ledger(1);
+    world.reboot(1);
+    for _ in 0..5 {
+        world.advance_time(LEDGER_SYNC_INTERVAL);
+        world.sync_ledger(1);
+    }
+    let statuses = list_statuses(&world, 1);
+    assert!(matches!(&statuses[..], [LedgerStatus::Disputed(it)] if it.ends_at.is_none()));
+}
+
+#[test]
+#[should_panic(expected = "the old state is paid out")]
+fn unexposed_image_starts_no_window_with_its_old_state() {
+    let mut world = create_old_backups(true);
+    world.restore(2);
+    for _ in 0..3 {
+        world.sync_ledger(2);
+        world.advance_time(LEDGER_SYNC_INTERVAL);
+    }
+    let is_closed = matches!(list_statuses(&world, 2)[..], [LedgerStatus::Closed(_)]);
+    assert!(!is_closed, "the old state is paid out");
+}

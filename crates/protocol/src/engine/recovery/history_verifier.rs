@@ -19,7 +19,7 @@ use crate::ledger::ChannelList;
 use crate::lock::ChannelId;
 use crate::records::HistoryState;
 use crate::reservation::ReservationKey;
-use crate::store::{Key, Store, StoreError};
+use crate::store::{CopyMarkerId, Key, Store, StoreError, decode_record};
 
 /// Proof that no lost copy of the store made or took the payment that an answer denies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -164,6 +164,13 @@ impl HistoryVerifier {
             outbox.put(Key::LossSequence, &0_u64);
         }
         record.had_restored_list |= list.is_restored;
+        if outbox.get::<CopyMarkerId>(store, Key::CopyMarker)?.is_none() {
+            // Format 5 has recorded only the restores of the channel list, which stand for those of the store.
+            let number = encode(&Key::RestoredBoot(0))[0];
+            for (key, value) in store.scan_backward(&[number], &[number + 1], usize::MAX)? {
+                record.copy_boot = record.copy_boot.max(Some(decode_record(key, &value)?));
+            }
+        }
         if is_copy {
             record.copy_boot = Some(record.boot);
             outbox.delete(Key::CopiedStore);

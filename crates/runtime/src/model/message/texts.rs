@@ -318,6 +318,9 @@ define_texts! {
     ChannelOpen => "Open.",
     ChannelClosing =>
         "Closing. The ledger pays out once the peer has agreed, directly or at the ledger.",
+    ChannelFrozen =>
+        "Closing. The ledger pays out once the peer has agreed there. If the peer is gone for good, \
+         `meshpay channel close --force --accept-risk` pays by this wallet's state, which may be old.",
     ChannelDisputed =>
         "Closing. The ledger pays out once both ends have agreed there, or else when the dispute \
          window ends.",
