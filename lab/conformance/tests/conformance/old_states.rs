@@ -129,3 +129,28 @@ fn unexposed_image_starts_no_window_with_its_old_state() {
     let is_closed = matches!(list_statuses(&world, 2)[..], [LedgerStatus::Closed(_)]);
     assert!(!is_closed, "the old state is paid out");
 }
+
+/// Returns whether the ledger has paid out the channel of a funder whose beneficiary is gone for 200 days.
+fn is_paid_out_without_the_peer(is_moved: bool) -> bool {
+    let mut world = World::new(&Setup::build_line(2));
+    world.reserve(&[0, 1], 10);
+    world.deliver_all();
+    world.back_up(0);
+    if is_moved {
+        world.restore_files(0)
+    } else {
+        world.reboot(0)
+    }
+    for _ in 0..8 {
+        world.advance_time(LEDGER_SYNC_INTERVAL);
+        world.sync_ledger(0);
+    }
+    matches!(list_statuses(&world, 0)[..], [LedgerStatus::Closed(_)])
+}
+
+#[test]
+#[should_panic(expected = "the moved wallet is not paid out")]
+fn wallet_that_has_moved_with_its_current_state_is_paid_out_without_its_peer() {
+    assert!(is_paid_out_without_the_peer(false), "the control is still open");
+    assert!(is_paid_out_without_the_peer(true), "the moved wallet is not paid out");
+}
