@@ -32,3 +32,15 @@ In `sleeping` the median phone sends 4% more bytes. `village` lasts only 21 minu
 
 **Tests:** In `lab/testnet/tests/testnet/sleep.rs`, those that start with `waking_` compare a leaf with a relay, over links with a delay and a set-up time.
 `question_about_an_unverified_history_wakes_a_leaf` has the batch's case.
+
+## Three more bugs
+
+**Found by** a tester of this fix.
+
+- **A wait for a `checking` invoice prevented sleep for good.** The runtime reads the invoice every second, and each read was a new wake. Reads less than 20 s apart now count as one wait, which ends after 2 minutes.
+  Waking only for the first read of a call would miss clients that poll by themselves. The cost: the leaf then hears a returning peer at its next check-in.
+  Test: `wait_for_a_checking_invoice_keeps_a_leaf_awake_for_at_most_two_minutes`.
+- **A reservation opened 45 s after its timeout,** when a suspend fell into the wait. Only a quote deducted the delay. A reservation now does too, and fails at once if nothing remains.
+  The queue also drops a request that the driver reports as abandoned. Requests without a timeout still run late, with the effect that an awake phone would have given them. Tests: those that start with `deferred_`.
+- **`invoice` warned "can receive at most 0.00".** The command read the limit before the request that wakes the phone, and now reads it afterwards.
+  Test: `invoice_of_a_sleeping_leaf_warns_of_the_limit_of_an_awake_one`.

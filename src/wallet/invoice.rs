@@ -47,11 +47,13 @@ pub(super) async fn create_invoice(
     let request =
         InvoiceRequest { amount_cents: args.amount, memo, lifetime_s, replaces: args.replaces };
     let client = context.create_client(Duration::ZERO)?;
-    let (info, takings) = tokio::try_join!(client.get_info(), client.get_takings(0..0))?;
+    let takings = client.get_takings(0..0).await?;
     let invoice = client.create_invoice(&request).await?;
     if invoice.status == InvoiceStatus::Paid {
         return report_invoice(context, &invoice);
     }
+    // A sleeping phone knows its reachable channels only after the request that wakes it.
+    let info = client.get_info().await?;
     let limit_cents = info.balance.max_receivable_cents;
     let is_explained = limit_cents == 0 && !info.warnings.is_empty();
     let limit_warning = (args.amount > limit_cents && !is_explained).then(|| {

@@ -244,6 +244,7 @@ impl Node {
             }
             Input::RequestsAbandoned(ids) => {
                 self.needs_exchange = true;
+                self.wake_queue.abandon_requests(&ids);
                 self.abandon_requests(instant, &ids);
             }
             Input::Fees(fees) if fees == self.config.fees => {}

@@ -2,7 +2,7 @@
 
 pub(crate) mod wake;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meshpay_base::{Instant, MAX_INTERACTIVE_TIMEOUT, NodeKind};
@@ -111,6 +111,13 @@ pub(crate) struct PendingWork {
     pub workload: Workload,
 }
 
+/// The subject of an answer that only another node can make definite.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum UnverifiedSubject {
+    Invoice,
+    History,
+}
+
 #[derive(Debug)]
 pub(crate) struct Power {
     kind: NodeKind,
@@ -129,6 +136,8 @@ pub(crate) struct Power {
     lock_hashes: BTreeSet<SecretHash>,
     /// The end of the present or last wait for a carrier, until the leaf is idle or used again.
     carrier_deadline: Option<Instant>,
+    /// The first and the last read of the latest series of unverified answers.
+    read_series: BTreeMap<UnverifiedSubject, (Instant, Instant)>,
     state: PowerState,
 }
 
@@ -145,6 +154,7 @@ impl Power {
             busy_interval: FIRST_BUSY_INTERVAL,
             lock_hashes: BTreeSet::new(),
             carrier_deadline: None,
+            read_series: BTreeMap::new(),
             state: PowerState::Relaying,
         }
     }
@@ -177,6 +187,18 @@ impl Power {
         self.awake_until = self.awake_until.max(now + duration);
         self.used_at = now;
         (self.busy_interval, self.carrier_deadline) = (FIRST_BUSY_INTERVAL, None);
+    }
+
+    /// Wakes a leaf that has given an unverified answer. Reads less than [`REQUEST_AWAKE_TIME`] apart are one
+    /// client's wait, which keeps it awake for at most [`MAX_CLIENT_WAIT`].
+    pub fn record_unverified_read(&mut self, now: Instant, subject: UnverifiedSubject) {
+        let (first_at, last_at) = self.read_series.entry(subject).or_insert((now, now));
+        if now - std::mem::replace(last_at, now) >= REQUEST_AWAKE_TIME {
+            *first_at = now;
+        }
+        if now + REQUEST_AWAKE_TIME <= *first_at + MAX_CLIENT_WAIT {
+            self.keep_awake(now, REQUEST_AWAKE_TIME);
+        }
     }
 
     /// Keeps a leaf awake for the answer to a payment message that has arrived.

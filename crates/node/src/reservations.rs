@@ -222,6 +222,10 @@ impl Reservations {
             refusal: None,
         };
         self.searches.insert(id, search);
+        // The minimum of an online search must not extend a timeout that a suspend has used up.
+        if timeout.is_zero() {
+            self.abandon_reservation(engine, id, FailureReason::Timeout);
+        }
         Ok(view)
     }
 

@@ -125,6 +125,14 @@ impl TestNetwork {
         self.time = end;
     }
 
+    /// Lets `duration` pass without running any node, as in a suspend of all devices.
+    pub fn suspend_nodes(&mut self, duration: Duration) {
+        self.time = self.time + duration;
+        let events = std::mem::take(&mut self.events).into_iter();
+        self.events =
+            events.map(|((time, sequence), event)| ((time + duration, sequence), event)).collect();
+    }
+
     /// Runs the nodes for `max_count` steps, but not longer than `timeout`, and returns the number of steps.
     /// A step is a node's commit, or the result of a request that it has sent or forwarded to the ledger.
     pub fn run_steps(&mut self, max_count: usize, timeout: Duration) -> usize {
@@ -155,6 +163,11 @@ impl TestNetwork {
         let id = RequestId(self.draw_sequence());
         self.give_input(node, Input::Request { id, request });
         id
+    }
+
+    /// Tells `node` that the client of the request `id` has left.
+    pub fn abandon_request(&mut self, node: NodeIndex, id: RequestId) {
+        self.give_input(node, Input::RequestsAbandoned([id].into()));
     }
 
     /// Runs the nodes until the request `id` has its reply.

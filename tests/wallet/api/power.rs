@@ -50,3 +50,21 @@ fn sleeping_leaf_wakes_at_most_once_in_10_s_and_pays_on_request() {
     assert!(wakeup_count <= 3, "{wakeup_count} wakeups in 30 s");
     assert_eq!(network.pay_invoice(0, 2, "4.00")["status"], "saved");
 }
+
+#[test]
+#[ignore = "slow"]
+fn invoice_of_a_sleeping_leaf_warns_of_the_limit_of_an_awake_one() {
+    let network = Network::start_line(2);
+    let leaf = &network.nodes[1];
+    let list_warnings = || {
+        let stderr = leaf.run(&["invoice", "5000.00", "--lifetime", "1"]).stderr;
+        Vec::from_iter(stderr.lines().filter(|it| it.contains("can receive")).map(str::to_owned))
+    };
+    let expected = list_warnings();
+    assert_eq!(expected.len(), 1);
+    leaf.run_json(&["power", "leaf"]);
+    wait_until("the leaf sleeps without a link", || {
+        leaf.run_json(&["status"])["node"]["balance"]["max_receivable_cents"] == 0
+    });
+    assert_eq!(list_warnings(), expected);
+}

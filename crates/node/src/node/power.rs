@@ -8,12 +8,13 @@ use meshpay_protocol::{HistoryState, InvoiceStatus, PaymentStatus, Store, StoreE
 
 use super::Node;
 use crate::api::io::{Output, RadioState, RequestId};
-use crate::api::{ApiError, DEFAULT_QUOTE_TIMEOUT, Request, Response};
+use crate::api::{ApiError, Request, Response};
 use crate::pathfinding::SearchSubject;
 use crate::peers::reachability::EchoTarget;
 use crate::power::wake::DeferredWork;
 use crate::power::{
-    DeviceStatus, MAX_INVOICE_AWAKE_TIME, PendingWork, PowerState, REQUEST_AWAKE_TIME, Workload,
+    DeviceStatus, MAX_INVOICE_AWAKE_TIME, PendingWork, PowerState, REQUEST_AWAKE_TIME,
+    UnverifiedSubject, Workload,
 };
 
 /// The least time between two rounds of echo requests to a peer that counts as asleep.
@@ -97,10 +98,11 @@ impl Node {
     ) -> Result<(), StoreError> {
         self.wake_for_request(now.monotonic, &request);
         if !self.wake_queue.is_waiting() || !is_judged_by_reach(&request) {
-            return self.handle_request(now, store, id, request);
+            return self.handle_request(now, store, id, request, Duration::ZERO);
         }
         let timeout = match request {
             Request::Quote { timeout, .. } => timeout,
+            Request::OpenReservation { timeout, .. } => Some(timeout),
             _ => None,
         };
         self.wake_queue.defer_work(now.monotonic, DeferredWork::Request { id, request }, timeout);
@@ -124,7 +126,13 @@ impl Node {
             _ => false,
         };
         if is_unverified {
-            self.power.keep_awake(now, REQUEST_AWAKE_TIME);
+            let subject = match result {
+                Ok(Response::Invoice(_)) | Err(ApiError::Unrecorded { subject: "invoice", .. }) => {
+                    UnverifiedSubject::Invoice
+                }
+                _ => UnverifiedSubject::History,
+            };
+            self.power.record_unverified_read(now, subject);
             self.update_power_state(now);
         }
     }
@@ -138,13 +146,9 @@ impl Node {
         let (has_link, has_route) = (self.transport.has_link(), self.transport.has_uplink());
         for (work, delay) in self.wake_queue.take_due_work(now.monotonic, has_link, has_route) {
             match work {
-                DeferredWork::Request { id, mut request } => {
-                    if let Request::Quote { timeout, .. } = &mut request {
-                        *timeout =
-                            Some(timeout.unwrap_or(DEFAULT_QUOTE_TIMEOUT).saturating_sub(delay));
-                    }
+                DeferredWork::Request { id, request } => {
                     self.wake_for_request(now.monotonic, &request);
-                    self.handle_request(now, store, id, request)?;
+                    self.handle_request(now, store, id, request, delay)?;
                 }
                 DeferredWork::PaymentSearch { id, request } => {
                     if self

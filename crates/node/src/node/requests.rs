@@ -39,7 +39,7 @@ struct QuoteRequest {
     amount: Option<Amount>,
     max_fee: Option<Amount>,
     batch_id: Option<u64>,
-    timeout: Option<Duration>,
+    timeout: Duration,
 }
 
 /// Why a request ended without a response.
@@ -65,14 +65,16 @@ fn convert_request_error(error: RequestError) -> Failure {
 type Outcome = Result<Option<Response>, Failure>;
 
 impl Node {
+    /// Handles a `request` that arrived `delay` ago, which counts against its timeout.
     pub(crate) fn handle_request(
         &mut self,
         now: Now,
         store: &dyn Store,
         id: RequestId,
         request: Request,
+        delay: Duration,
     ) -> Result<(), StoreError> {
-        let result = match self.dispatch_request(now, store, id, request) {
+        let result = match self.dispatch_request(now, store, id, request, delay) {
             Ok(None) => return Ok(()),
             Ok(Some(response)) => Ok(response),
             Err(Failure::Api(error)) => Err(error),
@@ -89,6 +91,7 @@ impl Node {
         store: &dyn Store,
         request_id: RequestId,
         request: Request,
+        delay: Duration,
     ) -> Outcome {
         Ok(Some(match request {
             Request::GetInfo => Response::Info(Box::new(self.get_info(now, store))),
@@ -134,6 +137,7 @@ impl Node {
                 Response::Payments(Vec::from_iter(payment))
             }
             Request::Quote { target, amount, max_fee, batch_id, timeout } => {
+                let timeout = timeout.unwrap_or(DEFAULT_QUOTE_TIMEOUT).saturating_sub(delay);
                 let request =
                     QuoteRequest { target: target.parse()?, amount, max_fee, batch_id, timeout };
                 return self.start_quote(now, store, request_id, request);
@@ -279,7 +283,7 @@ impl Node {
                     is_routable,
                     capacity: amount,
                     max_fee,
-                    timeout,
+                    timeout: timeout.saturating_sub(delay),
                 };
                 let view =
                     self.call_reservations(now, store, |engine, reservations, driver, context| {
@@ -446,7 +450,7 @@ impl Node {
         self.check_other_node(&payee)?;
         check_amount(amount)?;
         let (started_at, address) = (now.monotonic, payee.key.to_address());
-        let deadline = started_at + timeout.unwrap_or(DEFAULT_QUOTE_TIMEOUT).min(MAX_TIMEOUT);
+        let deadline = started_at + timeout.min(MAX_TIMEOUT);
         let target = match invoice_id {
             Some(id) => EchoTarget::Invoice(
                 address,

@@ -1,6 +1,7 @@
 //! The time from a leaf's wake to its first route. Every peer then looks absent, so the work whose
 //! result depends on reach waits for that route.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use meshpay_base::Instant;
@@ -63,6 +64,13 @@ impl WakeQueue {
         let release_at =
             now + timeout.map_or(LINK_TIMEOUT, |timeout| LINK_TIMEOUT.min(timeout / 2));
         self.entries.push(Entry { work, deferred_at: now, release_at });
+    }
+
+    /// Drops the requests with `ids`, whose clients have left.
+    pub fn abandon_requests(&mut self, ids: &BTreeSet<RequestId>) {
+        self.entries.retain(
+            |entry| !matches!(&entry.work, DeferredWork::Request { id, .. } if ids.contains(id)),
+        );
     }
 
     /// Removes the work that is due, each with the time that it has waited.

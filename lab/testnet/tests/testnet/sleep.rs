@@ -6,7 +6,7 @@ use meshpay_base::NodeKind;
 use meshpay_node::api::{HistoryState, PayRequest, Request, Response, Wait};
 use meshpay_node::{DeviceStatus, PowerMode, PowerState};
 use meshpay_protocol::text::Invoice;
-use meshpay_protocol::{Amount, PaymentStatus};
+use meshpay_protocol::{Amount, FailureReason, InvoiceStatus, PaymentStatus, ReservationPhase};
 use meshpay_testnet::{DiskState, LinkOptions, Setup, TestNetwork, expect_response};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -189,6 +189,78 @@ fn leaf_without_a_link_answers_by_the_timeout_of_its_request() {
         let start = network.get_now().monotonic;
         network.send_request(PHONE, request).unwrap();
         assert!(network.get_now().monotonic - start <= SECOND);
+    }
+}
+
+/// Returns a sleeping leaf without a link, and the request of a reservation with `timeout`.
+fn prepare_deferred_reservation(timeout: Duration) -> (TestNetwork, Request) {
+    let mut network = start_star(3, &[[PHONE, KIOSK], [KIOSK, 2]], 20);
+    set_mode(&mut network, PHONE, PowerMode::Leaf);
+    wait_for_sleep(&mut network, PHONE);
+    network.disconnect_nodes([PHONE, KIOSK]);
+    let (target, amount) = (network.get_address(2), Amount(500));
+    (
+        network,
+        Request::OpenReservation { target, is_routable: false, amount, max_fee: None, timeout },
+    )
+}
+
+#[test]
+fn deferred_reservation_opens_only_before_its_timeout() {
+    let failed = ReservationPhase::Failed(FailureReason::Timeout);
+    for (suspend_s, expected) in [(0, ReservationPhase::Open), (5, failed), (50, failed)] {
+        let (mut network, request) = prepare_deferred_reservation(5 * SECOND);
+        network.start_request(PHONE, request);
+        network.advance_time(SECOND);
+        network.suspend_nodes(suspend_s * SECOND);
+        connect_with_delay(&mut network, [PHONE, KIOSK], 20);
+        network.advance_time(10 * SECOND);
+        assert_eq!(network.list_reservations(PHONE)[0].phase, expected, "after {suspend_s} s");
+    }
+}
+
+#[test]
+fn deferred_reservation_without_a_link_fails_by_its_timeout() {
+    for timeout in [SECOND, 2 * SECOND, 10 * SECOND] {
+        let (mut network, request) = prepare_deferred_reservation(timeout);
+        network.start_request(PHONE, request);
+        network.advance_time(timeout);
+        let phase = &network.list_reservations(PHONE)[0].phase;
+        assert!(matches!(phase, ReservationPhase::Failed(_)), "{phase:?} after {timeout:?}");
+    }
+}
+
+#[test]
+fn deferred_request_whose_client_has_left_has_no_effect() {
+    let (mut network, request) = prepare_deferred_reservation(MINUTE);
+    let id = network.start_request(PHONE, request);
+    network.abandon_request(PHONE, id);
+    connect_with_delay(&mut network, [PHONE, KIOSK], 20);
+    network.advance_time(10 * SECOND);
+    assert!(network.list_reservations(PHONE).is_empty());
+}
+
+#[test]
+fn wait_for_a_checking_invoice_keeps_a_leaf_awake_for_at_most_two_minutes() {
+    let mut setup = Setup::create_line(3);
+    setup.configs[PHONE].power.mode = PowerMode::Leaf;
+    let mut network = setup.start();
+    let (id, _) = network.create_invoice(PHONE, 100);
+    network.advance_time(SECOND);
+    network.stop_node(KIOSK);
+    network.restart_node(PHONE, DiskState::Intact);
+    network.advance_time(DAY);
+    // The second wait starts after a pause, and so wakes the leaf again.
+    for interval_s in [1, 15] {
+        network.advance_time(MINUTE);
+        wait_for_sleep(&mut network, PHONE);
+        for elapsed_s in (0..300).step_by(interval_s as usize) {
+            assert_eq!(network.get_invoice_status(PHONE, id), InvoiceStatus::Checking);
+            if !(100..=120).contains(&elapsed_s) {
+                assert_eq!(network.is_radio_on(PHONE), elapsed_s < 100, "after {elapsed_s} s");
+            }
+            network.advance_time(interval_s * SECOND);
+        }
     }
 }
 
