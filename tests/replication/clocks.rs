@@ -1,6 +1,6 @@
 //! The ledger's time when the replicas' system clocks differ.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use meshpay_base::Timestamp;
 use meshpay_protocol::Identity;
@@ -62,8 +62,21 @@ fn two_of_three_replicas_serve_after_a_long_outage_although_one_clock_is_unset()
     }
     fetch_ledger_time(&cluster);
     // Replica 1 still grants its vote but cannot request one, so the replica with the right clock leads.
-    cluster.cut_outgoing_connections(1);
-    wait_until("replica 2 leads", || cluster.find_leader() == Some(2));
+    // It refuses that vote while it has an entry that replica 2 lacks, so the link returns to deliver that.
+    wait_until("replica 2 leads", || {
+        cluster.cut_outgoing_connections(1);
+        let deadline = Instant::now() + Duration::from_secs(5);
+        while Instant::now() < deadline {
+            if cluster.find_leader() == Some(2) {
+                return true;
+            }
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        eprintln!("replica 2 was not elected");
+        cluster.cut_off(&[]);
+        fetch_ledger_time(&cluster);
+        false
+    });
     for _ in 0..3 {
         assert!(fetch_ledger_time(&cluster) - start_time < Duration::from_hours(1));
     }

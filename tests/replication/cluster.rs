@@ -176,7 +176,7 @@ impl Cluster {
         *self.partition.lock().unwrap() = partition;
     }
 
-    fn wait_for_id(&self, index: usize) -> u64 {
+    pub fn wait_for_id(&self, index: usize) -> u64 {
         let mut id = None;
         wait_until("the replica names its id", || {
             id = self.get_status(index).and_then(|status| status.get_id());

@@ -74,6 +74,39 @@ fn three_of_five_replace_a_leader_that_reaches_only_one_of_them() {
     cluster.commit_deposit(1);
 }
 
+/// Starts three replicas, and delays the connections between the followers. Returns the index of the leader.
+fn start_with_slow_followers(connection_delay_ms: u64, read_delay_ms: u64) -> (Cluster, usize) {
+    let cluster = Cluster::start(3);
+    let leader = cluster.wait_until_healthy();
+    let [first, second] = [1, 2].map(|offset| (leader + offset) % 3);
+    let delays = [connection_delay_ms, read_delay_ms].map(std::time::Duration::from_millis).into();
+    for (source, target) in [(first, second), (second, first)] {
+        let link = (cluster.wait_for_id(source), target);
+        cluster.partition.lock().unwrap().delays.insert(link, delays);
+    }
+    (cluster, leader)
+}
+
+#[test]
+#[ignore = "slow"]
+fn status_reports_a_round_trip_between_the_followers_with_which_neither_can_lead() {
+    let (cluster, _) = start_with_slow_followers(0, 420);
+    wait_until("the status names the round trip", || {
+        let exit = cluster.run_command(&["status"]);
+        assert_ne!(exit.code, Some(0));
+        (exit.stdout + &exit.stderr).contains("its round trip exceeds 400 ms")
+    });
+}
+
+#[test]
+#[ignore = "slow"]
+fn followers_with_a_slow_link_that_passes_the_status_serve_without_the_leader() {
+    let (mut cluster, leader) = start_with_slow_followers(1200, 50);
+    cluster.wait_until_healthy();
+    cluster.kill(leader);
+    cluster.commit_deposit(1);
+}
+
 /// Makes the records, or the entries that a replica lacks, exceed this size.
 const STALL_BYTES: usize = 16 << 10;
 

@@ -1,6 +1,6 @@
 //! The network between the replicas. A cut link holds its bytes back, and delivers them late.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
@@ -22,6 +22,8 @@ pub struct Partition {
     pub byte_limit: Option<(usize, usize)>,
     /// Whether a connection has reached `byte_limit`.
     pub has_stalled: bool,
+    /// The delays of a new connection and of each read in either direction, by the initiator's id and the target's index.
+    pub delays: BTreeMap<(u64, usize), (Duration, Duration)>,
 }
 
 /// Forwards the connections at `address` to the replica with `index`, which listens at `target`.
@@ -49,6 +51,9 @@ fn forward_connection(
     let mut preamble = [0; PREAMBLE_BYTES];
     source.read_exact(&mut preamble)?;
     let source_id = u64::from_be_bytes(preamble[2..].try_into().unwrap());
+    let delays = partition.lock().unwrap().delays.get(&(source_id, index)).copied();
+    let (connection_delay, read_delay) = delays.unwrap_or_default();
+    thread::sleep(connection_delay);
     let mut total_bytes = 0;
     let wait_for_link = move |byte_count: usize| {
         total_bytes += byte_count * usize::from(partition.lock().unwrap().byte_limit.is_some());
@@ -61,6 +66,7 @@ fn forward_connection(
                 || source_id != OPERATOR_ID
                     && it.ids.contains(&source_id) != it.indexes.contains(&index)
         };
+        thread::sleep(read_delay);
         while is_cut(&mut partition.lock().unwrap()) {
             thread::sleep(Duration::from_millis(20));
         }

@@ -18,7 +18,7 @@ use crate::peer::channel::{Channel, OPERATOR_ID};
 use crate::peer::messages::{Hello, Position, ReplicaStatus, Reply, Request, Role};
 use crate::peer::network::{CALL_TIMEOUT, CHUNK_TIMEOUT, PROBE_TIMEOUT, receive_chunk};
 use crate::raft_types::{LogId, Membership, ReplicaId};
-use crate::replica::MAX_FOLLOWER_LAG;
+use crate::replica::{MAX_FOLLOWER_LAG, MAX_ROUND_TRIP};
 use crate::storage::build_single_replica_metadata;
 use crate::storage::database::{Database, RECORDS, read_metadata, write_metadata};
 use crate::storage::metadata::Metadata;
@@ -144,13 +144,20 @@ async fn find_fault(address: &str, operator: &Identity, index: u64) -> Option<St
             MAX_FOLLOWER_LAG.as_secs()
         ));
     }
-    let probe = send_request::<BTreeSet<ReplicaId>>(address, operator, &Request::ProbeReplicas);
-    match async { timeout(PROBE_TIMEOUT, probe).await? }.await {
-        Ok((ids, _)) => (!ids.is_empty()).then(|| format!("it cannot connect to replicas {ids:?}")),
-        // Release 0.5 does not know the request, and an upgrade waits for this test after each replica.
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => None,
-        Err(error) => Some(error.to_string()),
+    let slow_text = format!("its round trip exceeds {} ms to", MAX_ROUND_TRIP.as_millis());
+    for (request, text) in
+        [(Request::ProbeReplicas, "it cannot connect to"), (Request::ListSlowReplicas, &slow_text)]
+    {
+        let probe = send_request::<BTreeSet<ReplicaId>>(address, operator, &request);
+        match async { timeout(PROBE_TIMEOUT, probe).await? }.await {
+            Ok((ids, _)) if ids.is_empty() => {}
+            Ok((ids, _)) => return Some(format!("{text} replicas {ids:?}")),
+            // Release 0.5 does not know the request, and an upgrade waits for this test after each replica.
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => break,
+            Err(error) => return Some(error.to_string()),
+        }
     }
+    None
 }
 
 /// Tells the replicas at `addresses` which of them answers where. They need that if a majority has moved.

@@ -3,6 +3,8 @@
 //! during a run always counts as a downtime, so no wrong system clock ends a dispute early. It never goes back
 //! either: while it is ahead of a corrected reference, it runs at half speed. Rule R7b.
 
+mod step_limit;
+
 use std::time::Duration;
 
 use meshpay_base::Timestamp;
@@ -10,6 +12,8 @@ use meshpay_ledger::LedgerTime;
 use meshpay_ledger::limits::{MAX_CLOCK_JUMP, MAX_IDLE_GAP};
 use meshpay_platform::system_clock::{get_boot_time, get_system_time};
 use tokio::sync::watch;
+
+pub(super) use self::step_limit::StepLimit;
 
 /// A reference that starts this far before the stored time counts as unset.
 const MIN_UNSET_LAG: Duration = Duration::from_secs(24 * 60 * 60);
@@ -37,8 +41,7 @@ impl MajorityTime {
 
 /// What a [`Clock`] follows.
 pub(super) struct ClockOptions {
-    /// Whether the clock may take one step of more than [`MAX_CLOCK_JUMP`].
-    pub accepts_jump: bool,
+    pub step_limit: StepLimit,
     /// `None` for a single replica.
     pub majority_time: watch::Receiver<Option<MajorityTime>>,
 }
@@ -88,6 +91,7 @@ impl Clock {
         reading: Reading,
     ) -> Self {
         let time = Duration::from_secs(stored.0);
+        options.step_limit.start_term(time, reading.boot_time);
         let mut clock = Self {
             time,
             last_reading: reading,
@@ -96,15 +100,16 @@ impl Clock {
             options,
             step_total_s,
         };
-        clock.step_to(reading.reference);
+        clock.step_to_reference();
         clock
     }
 
-    /// Ignores a `reference` beyond [`MAX_CLOCK_JUMP`]: only the operator can tell whether it is wrong, and a step
+    /// Ignores a reference beyond the [`StepLimit`]: only the operator can tell whether it is wrong, and a step
     /// is irreversible. The time is then a lower bound.
-    fn step_to(&mut self, reference: Duration) {
+    fn step_to_reference(&mut self) {
+        let reference = self.last_reading.reference;
         let step = reference.saturating_sub(self.time);
-        if step <= MAX_CLOCK_JUMP || std::mem::take(&mut self.options.accepts_jump) {
+        if self.options.step_limit.admit_step(self.time, self.last_reading) {
             let step_s = reference.as_secs().saturating_sub(self.time.as_secs());
             (self.time, self.step_total_s) =
                 (self.time + step, self.step_total_s.saturating_add(step_s));
@@ -114,6 +119,11 @@ impl Clock {
     /// How far the time was behind the reference at the last reading.
     pub fn get_lag(&self) -> Duration {
         self.last_reading.reference.saturating_sub(self.time)
+    }
+
+    /// Whether the time has not followed a step of the reference that counts as a downtime.
+    pub fn has_pending_jump(&self) -> bool {
+        self.get_lag().as_secs() > MAX_IDLE_GAP.as_secs()
     }
 
     /// How far the time was ahead of the reference at the last reading.
@@ -144,16 +154,16 @@ impl Clock {
         self.time = target.clamp(min, max);
         let is_newly_set = self.is_reference_unset && reference >= self.time;
         // A shorter step is no downtime, so a fast reference could repeat it to shorten a dispute window.
-        if is_newly_set || self.get_lag().as_secs() > MAX_IDLE_GAP.as_secs() {
+        if is_newly_set || self.has_pending_jump() {
             self.is_reference_unset = false;
-            self.step_to(reference);
+            self.step_to_reference();
         }
         let is_behind = system_time.max(reference).saturating_sub(self.time) > MAX_EXACT_LAG;
         LedgerTime {
             now: Timestamp(self.time.as_secs()),
             step_total_s: self.step_total_s,
             is_lower_bound: self.is_reference_unset || is_behind,
-            has_pending_jump: self.get_lag() > MAX_CLOCK_JUMP,
+            has_pending_jump: self.has_pending_jump(),
         }
     }
 
@@ -177,8 +187,15 @@ mod tests {
     }
 
     fn start_clock(reference_h: u64, accepts_jump: bool) -> Clock {
-        let options = ClockOptions { accepts_jump, majority_time: watch::channel(None).1 };
-        Clock::start_at(Timestamp(STORED_H * 3600), 0, options, create_reading(0, reference_h))
+        let reading = create_reading(0, reference_h);
+        start_term(&StepLimit::new_at(accepts_jump, reading), 0, reading)
+    }
+
+    /// Starts a term whose stored time is `offset_h` after [`STORED_H`].
+    fn start_term(step_limit: &StepLimit, offset_h: u64, reading: Reading) -> Clock {
+        let options =
+            ClockOptions { step_limit: step_limit.clone(), majority_time: watch::channel(None).1 };
+        Clock::start_at(Timestamp((STORED_H + offset_h) * 3600), 0, options, reading)
     }
 
     /// Returns the hours since the stored time, and whether they are a lower bound.
@@ -213,9 +230,60 @@ mod tests {
             read_hours(&mut start_clock(STORED_H + jump_h, false), 1, STORED_H + jump_h + 1),
             (1, true)
         );
-        let mut clock = start_clock(STORED_H, true);
-        assert_eq!(read_hours(&mut clock, 0, STORED_H + jump_h), (jump_h, false));
-        assert_eq!(read_hours(&mut clock, 0, STORED_H + 2 * jump_h), (jump_h, true));
+        for start_h in [0, STORED_H + jump_h] {
+            let mut clock = start_clock(start_h, true);
+            assert_eq!(read_hours(&mut clock, 0, STORED_H + jump_h), (jump_h, false));
+            assert_eq!(read_hours(&mut clock, 0, STORED_H + 2 * jump_h), (jump_h, true));
+        }
+    }
+
+    #[test]
+    fn option_covers_no_clock_that_fails_later_in_any_term() {
+        for outage_h in [0, 240, 480] {
+            let (true_h, wrong_h) = (STORED_H + outage_h, STORED_H + 9600);
+            for (start_h, has_led) in [(0, false), (0, true), (true_h, false), (true_h, true)] {
+                let step_limit = StepLimit::new_at(true, create_reading(0, start_h));
+                step_limit.record_reading(create_reading(0, true_h));
+                if has_led {
+                    let mut clock = start_term(&step_limit, 0, create_reading(0, true_h));
+                    assert_eq!(read_hours(&mut clock, 1, wrong_h), (outage_h + 1, true));
+                }
+                let mut clock = start_term(&step_limit, outage_h + 1, create_reading(1, wrong_h));
+                assert_eq!(read_hours(&mut clock, 1, wrong_h), (outage_h + 1, true));
+            }
+        }
+    }
+
+    #[test]
+    fn steps_of_one_process_add_up_to_at_most_the_limit() {
+        for (step_h, has_elections) in [(3, false), (3, true), (13 * 24, false), (13 * 24, true)] {
+            let (mut clock, mut time_h) = (start_clock(STORED_H, true), 0);
+            for reference_h in (1..200).map(|index| STORED_H + index * step_h) {
+                if has_elections {
+                    clock = start_term(
+                        &clock.options.step_limit,
+                        time_h,
+                        create_reading(0, reference_h),
+                    );
+                }
+                time_h = read_hours(&mut clock, 0, reference_h).0;
+            }
+            assert_eq!(time_h, MAX_JUMP_H / step_h * step_h);
+            assert!(clock.has_pending_jump());
+        }
+    }
+
+    #[test]
+    fn downtimes_during_which_the_process_runs_do_not_count_toward_the_limit() {
+        let step_limit = start_clock(STORED_H, false).options.step_limit;
+        for uptime_h in [240, 480, 720] {
+            let mut clock = start_term(
+                &step_limit,
+                uptime_h - 240,
+                create_reading(uptime_h, STORED_H + uptime_h),
+            );
+            assert_eq!(read_hours(&mut clock, uptime_h, STORED_H + uptime_h), (uptime_h, false));
+        }
     }
 
     #[test]
@@ -230,7 +298,14 @@ mod tests {
                 let gap = now - std::mem::replace(&mut previous, now);
                 assert!(gap == Duration::from_secs(1) || gap > MAX_IDLE_GAP, "{gap:?}");
             }
-            assert!(clock.get_lag() <= MAX_IDLE_GAP);
+            let gain_s = previous.0 - STORED_H * 3600 - 10_000;
+            let max_gain_s = (10_000 * step_s).min(MAX_CLOCK_JUMP.as_secs());
+            let max_lag_s =
+                MAX_IDLE_GAP.as_secs() + if 10_000 * step_s > max_gain_s { step_s } else { 0 };
+            assert!(
+                gain_s <= max_gain_s && max_gain_s - gain_s <= max_lag_s,
+                "{gain_s} s with steps of {step_s} s"
+            );
         }
     }
 }

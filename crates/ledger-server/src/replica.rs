@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use self::compaction::KEPT_ENTRY_COUNT;
 use self::reachability::Reachability;
+use crate::clock::StepLimit;
 use crate::limits::ConnectionLimits;
 use crate::metrics::Metrics;
 use crate::peer::messages::{Hello, Position, ReplicaStatus, Role};
@@ -33,6 +34,9 @@ use crate::{ServerConfig, ServerError};
 const HEARTBEAT_INTERVAL_MS: u64 = 100;
 /// A follower starts an election after the maximum plus a random value of this range.
 const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 500..800;
+/// Raft accepts a write only if a majority has acknowledged a message that is younger than the longest election
+/// timeout. That age reaches two round trips.
+pub(crate) const MAX_ROUND_TRIP: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS.end / 2);
 /// A follower that lacks an entry which was committed this long ago is catching up.
 pub(crate) const MAX_FOLLOWER_LAG: Duration = Duration::from_secs(3);
 /// How long a replica stays below its floor without a leader before it catches up again.
@@ -48,6 +52,7 @@ pub(crate) struct Replica {
     /// Whether the stored membership had no other replica, not even a learner, when the process started.
     pub was_alone_at_boot: bool,
     boot_id: u64,
+    step_limit: StepLimit,
     /// Absent while the replica waits for its floor.
     session: Mutex<Option<Arc<Session>>>,
     /// The queue of the worker, while this replica leads.
@@ -99,6 +104,7 @@ impl Replica {
     ) -> Self {
         Self {
             was_alone_at_boot: storage.get_metadata().get_membership().nodes().count() == 1,
+            step_limit: StepLimit::new(config.accepts_clock_jump),
             limits,
             config,
             identity,
@@ -125,6 +131,7 @@ impl Replica {
         let error = loop {
             tokio::select! {
                 () = self.resolve_members() => {}
+                never = self.step_limit.monitor_system_clock() => match never {},
                 result = self.run_session() => if let Err(error) = result { break error },
                 message = async { failure.wait_for(Option::is_some).await.ok()?.clone() } => {
                     break io::Error::other(message.unwrap_or_default());

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use meshpay_ledger::limits::MAX_CLOCK_JUMP;
 use meshpay_ledger::wire::{Command, CommandRequest, CommandResponse, Reply, Request, Response};
 use meshpay_ledger::{
     LedgerState, LogEntry, Operation, OperationResult, RequestError, UnsignedView, VerifiedRequest,
@@ -156,11 +155,11 @@ impl Worker {
         }
         let (lag, lead, skew) =
             (self.clock.get_lag(), self.clock.get_lead(), self.clock.get_skew());
-        if lag > MAX_CLOCK_JUMP {
+        if self.clock.has_pending_jump() {
             tracing::warn!(
-                "the system clock is {} days after the ledger's time, which does not follow such a step because it \
+                "the system clock is {:.1} days after the ledger's time, which does not follow such a step because it \
                  never goes back. Correct the clock or, if it is right, restart with --accept-clock-jump",
-                lag.as_secs() / 86_400
+                lag.as_secs_f64() / 86_400.0
             );
         } else if skew >= MIN_REPORTED_OFFSET {
             tracing::warn!(

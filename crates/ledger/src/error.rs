@@ -141,7 +141,7 @@ pub enum RecoveryError {
     NoAccounts,
     /// The ledger's time may be too early to tell which locks the lost records can have decided.
     #[error(
-        "the system clock is more than 14 days after the ledger's time; correct the clock or, if it is right, restart the ledger with --accept-clock-jump"
+        "the ledger's time has not followed the system clock, whose steps exceed 14 days; correct the clock or, if it is right, restart the ledger with --accept-clock-jump"
     )]
     ClockJump,
 }

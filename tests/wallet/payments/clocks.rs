@@ -140,5 +140,16 @@ fn ledger_follows_a_step_of_ten_days_and_serves_at_its_own_time_after_one_of_twe
         assert_eq!(step_ledger_clock(lag_days, 10, &[]), Some(10));
         assert_eq!(step_ledger_clock(lag_days, 20, &[]), Some(0));
     }
-    assert_eq!(step_ledger_clock(0, 20, &["--accept-clock-jump"]), Some(20));
+}
+
+#[test]
+fn option_covers_no_step_of_a_clock_that_was_set_at_the_start() {
+    assert_eq!(step_ledger_clock(0, 20, &["--accept-clock-jump"]), Some(0));
+    assert_eq!(step_ledger_clock(-10, 400, &["--accept-clock-jump"]), Some(10));
+    assert_eq!(step_ledger_clock(-20, 400, &["--accept-clock-jump"]), Some(20));
+}
+
+#[test]
+fn ledger_follows_no_step_that_exceeds_the_limit_together_with_an_earlier_one() {
+    assert_eq!(step_ledger_clock(-13, 26, &[]), Some(13));
 }

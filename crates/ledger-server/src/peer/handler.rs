@@ -92,6 +92,9 @@ async fn answer_request(
         }
         Request::GetSystemTime => send_reply(channel, Ok(read_system_time())).await,
         Request::Backup => send_backup(channel, replica).await,
+        Request::ListSlowReplicas => {
+            send_reply(channel, Ok(replica.list_slow_replicas().await)).await
+        }
         Request::ProbeReplicas => send_reply(channel, Ok(replica.probe_replicas().await)).await,
         Request::TryAddresses(addresses) => {
             replica.try_addresses(addresses);

@@ -49,6 +49,8 @@ pub(crate) enum Request {
     ProbeReplicas,
     /// Names the addresses at which members that have moved answer. Returns `()`.
     TryAddresses(BTreeMap<ReplicaId, String>),
+    /// Returns the ids of the members to which the round trip is too long for a leader. Rule R10.
+    ListSlowReplicas,
 }
 
 /// An `AppendResult`, which is not serializable.

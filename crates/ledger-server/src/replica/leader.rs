@@ -12,11 +12,12 @@ use meshpay_ledger::limits::LEADER_TIMEOUT;
 use openraft::Instant as _;
 use openraft::impls::ProgressResponder;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{POLL_INTERVAL, Replica, Session};
 use crate::clock::{ClockOptions, MAX_REPLICA_SKEW, MajorityTime, read_system_time};
 use crate::peer::messages::Request;
+use crate::peer::network::CALL_TIMEOUT;
 use crate::raft_types::{Batch, LeaderId};
 use crate::storage::Storage;
 use crate::worker::{ExecutedBatch, Worker};
@@ -25,7 +26,7 @@ use crate::worker::{ExecutedBatch, Worker};
 const PIPELINE_DEPTH: usize = 2;
 /// How often the leader reads the other replicas' system clocks.
 const CLOCK_INTERVAL: Duration = Duration::from_secs(1);
-/// How long a leader waits for another replica's system time.
+/// How long a leader waits for further system times once it has those of a majority.
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Replica {
@@ -76,8 +77,7 @@ impl Replica {
         };
         tokio::pin!(time_updates);
         let is_copy = metadata.has_unhandled_loss();
-        let clock_options =
-            ClockOptions { accepts_jump: self.config.accepts_clock_jump, majority_time };
+        let clock_options = ClockOptions { step_limit: self.step_limit.clone(), majority_time };
         let worker = Worker::start(&self.config, &self.identity, state, is_copy, clock_options);
         let mut worker = worker.map_err(io::Error::other)?;
         let mut log = BatchLog { session, leader_id, last_id: metadata.applied.batch_id };
@@ -145,14 +145,20 @@ impl Replica {
                     return Some(read_system_time());
                 }
                 let peer = self.get_peer(*id, &membership.get_node(id)?.addr);
-                peer.call(&Request::GetSystemTime, CLOCK_TIMEOUT).await.ok()
+                peer.call(&Request::GetSystemTime, CALL_TIMEOUT).await.ok()
             });
             let (mut calls, mut times) = (FuturesUnordered::from_iter(calls), Vec::new());
-            let mut majority_time = None;
+            let (mut majority_time, start) = (None, Instant::now());
             while majority_time
                 .is_none_or(|time| !is_urgent || read_system_time() - time > MAX_REPLICA_SKEW)
-                && let Some(time) = calls.next().await
             {
+                let next = if majority_time.is_some() {
+                    let remaining = CLOCK_TIMEOUT.saturating_sub(start.elapsed());
+                    timeout(remaining, calls.next()).await.unwrap_or(None)
+                } else {
+                    calls.next().await
+                };
+                let Some(time) = next else { break };
                 times.extend(time);
                 times.sort_unstable_by_key(|time| Reverse(*time));
                 majority_time = times.get(voter_ids.len() / 2).copied();

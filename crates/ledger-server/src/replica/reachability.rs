@@ -9,9 +9,11 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use meshpay_base::Timestamp;
 use openraft::Instant as _;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::{ELECTION_TIMEOUT_MS, POLL_INTERVAL, Replica, Session, has_recent_leader, lock};
+use super::{
+    ELECTION_TIMEOUT_MS, MAX_ROUND_TRIP, POLL_INTERVAL, Replica, Session, has_recent_leader, lock,
+};
 use crate::peer::messages::Request;
 use crate::peer::network::{CALL_TIMEOUT, PROBE_TIMEOUT, Peer};
 use crate::raft_types::ReplicaId;
@@ -63,6 +65,26 @@ impl Replica {
             }
         }
         state.failure_counts.keys().copied().collect()
+    }
+
+    /// Returns the ids of the members that answer no call within [`MAX_ROUND_TRIP`]. The calls repeat, since the
+    /// first one includes the handshake and any may meet a peak of load.
+    pub async fn list_slow_replicas(self: &Arc<Self>) -> BTreeSet<ReplicaId> {
+        let probes = self.list_peers().into_iter().map(async |peer| {
+            let peer = Peer { pool: Arc::default(), ..peer };
+            let calls = async {
+                loop {
+                    let start = Instant::now();
+                    let result =
+                        peer.call::<Timestamp>(&Request::GetSystemTime, CALL_TIMEOUT).await;
+                    if result.is_err() || start.elapsed() <= MAX_ROUND_TRIP {
+                        return result.is_ok();
+                    }
+                }
+            };
+            (timeout(CALL_TIMEOUT + PROBE_INTERVAL, calls).await != Ok(true)).then_some(peer.id)
+        });
+        join_all(probes).await.into_iter().flatten().collect()
     }
 
     pub(super) async fn monitor_reachability(self: &Arc<Self>, session: &Session) -> Infallible {
