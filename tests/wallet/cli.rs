@@ -10,6 +10,7 @@ pub mod failures;
 pub mod fee_verdicts;
 pub mod funds;
 pub mod outcomes;
+pub mod own_address;
 pub mod owned;
 pub mod quoted_fees;
 pub mod quotes;

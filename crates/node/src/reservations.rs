@@ -344,7 +344,15 @@ impl Reservations {
         if let Some(hop_index) = refusal.filter(|_| is_automatic_reservation(id)) {
             return self.report_refusal(now, id, nodes, hop_index, ReleaseCause::FundingLimit);
         }
-        let result = engine.start_reservation(context.as_engine_context(), &search.order, route);
+        // A signed lock stays until the first hop returns. In a partition, a carrier may deliver it.
+        let is_first_hop_absent = is_automatic_reservation(id)
+            && !context.peers.is_partitioned()
+            && nodes.first().is_some_and(|&peer| !context.peers.is_in_reach(peer));
+        let result = if is_first_hop_absent {
+            Err(ReleaseCause::Unreachable)
+        } else {
+            engine.start_reservation(context.as_engine_context(), &search.order, route)
+        };
         if let Err(cause) = result {
             self.actions.push_back(ReservationAction::ReportFailedRoute {
                 id,

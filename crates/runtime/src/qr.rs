@@ -50,15 +50,18 @@ pub fn scan_frame(width: usize, pixels: &[u8]) -> Result<Scan, ErrorBody> {
         );
         return Err(ErrorBody::new(ErrorCode::InvalidRequest, message));
     }
-    let decode_codes = || {
-        let source =
-            Luma8LuminanceSource::new(pixels.to_vec(), width as u32, height as u32).ok()?;
+    let decode_codes = |pixels: Vec<u8>| {
+        let source = Luma8LuminanceSource::new(pixels, width as u32, height as u32).ok()?;
         let codes =
             QrReader.decode_multiple(&mut BinaryBitmap::new(HybridBinarizer::new(source))).ok()?;
-        Some(Scan { texts: codes.iter().map(|code| code.getText().to_owned()).collect() })
+        Some(Vec::from_iter(codes.iter().map(|code| code.getText().to_owned())))
     };
+    // The output of `render_blocks` is inverted when it is printed as dark text on white.
+    let frames = [pixels.to_vec(), pixels.iter().map(|luminance| !luminance).collect()];
     // Anyone can hold anything in front of a camera, so a panic of the decoder is an empty frame.
-    Ok(std::panic::catch_unwind(decode_codes).ok().flatten().unwrap_or_default())
+    let texts = (frames.into_iter())
+        .filter_map(|frame| std::panic::catch_unwind(|| decode_codes(frame)).ok().flatten());
+    Ok(Scan { texts: texts.flatten().collect() })
 }
 
 #[cfg(test)]
@@ -66,7 +69,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn tilted_code_of_any_length_is_read() {
+    fn tilted_code_of_any_length_and_polarity_is_read() {
         const SIDE: usize = 400;
         for length in (100..=MAX_NAMED_TEXT_LENGTH).rev().step_by(20) {
             let text =
@@ -79,7 +82,7 @@ mod tests {
                     .map(|offset| (offset + 0.5) * module_count);
                 let is_dark = position.iter().all(|it| (0.0..module_count).contains(it))
                     && code[(position[0] as usize, position[1] as usize)] == qrcode::Color::Dark;
-                if is_dark { 60 } else { 180 }
+                if is_dark == (length / 20 % 2 == 0) { 60 } else { 180 }
             }));
             assert_eq!(scan_frame(SIDE, &pixels).unwrap().texts, [text], "length {length}");
         }

@@ -102,6 +102,9 @@ impl Node {
             self.ledger_sync.expedite_retry(now.monotonic);
         }
         self.follow_sync(now.monotonic, result);
+        if let Some(timer) = &mut self.pooling_timer {
+            timer.record_connection(now.monotonic, self.ledger_sync.is_online());
+        }
         if let Some(policy) = &mut self.refill_policy {
             policy.record_connection(now.monotonic, self.ledger_sync.is_online());
         }

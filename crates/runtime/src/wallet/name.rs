@@ -52,6 +52,12 @@ impl Wallet {
             Ok(())
         })
         .await?;
-        self.get_info().await
+        // The name is stored, so the error must not claim that the request had no effect.
+        self.get_info().await.map_err(|error| {
+            ErrorBody::new(
+                ErrorCode::Interrupted,
+                format!("the name is changed, but {}", error.message),
+            )
+        })
     }
 }

@@ -10,7 +10,7 @@ use meshpay_testnet::{DEPOSIT_CENTS, DiskState, NodeIndex, Setup, TestNetwork};
 
 use crate::uplink::{fund_account, open_window};
 
-/// Has channels only with [`RELATIVE`] and [`FRIEND`].
+/// Has most of its money in channels with [`RELATIVE`] and [`FRIEND`].
 const DEPENDANT: NodeIndex = 0;
 const RELATIVE: NodeIndex = 1;
 const FRIEND: NodeIndex = 2;
@@ -20,6 +20,7 @@ const VENDOR: NodeIndex = 4;
 const STRANGER: NodeIndex = 5;
 const KIOSK_CHANNELS: [[NodeIndex; 2]; 3] =
     [[RELATIVE, GATEWAY], [FRIEND, GATEWAY], [GATEWAY, VENDOR]];
+const KIOSK_CENTS: u64 = 100;
 const HOUR: Duration = Duration::from_secs(3600);
 const POOLING: RefillOptions = RefillOptions {
     only_in_outage: true,
@@ -32,6 +33,13 @@ const POOLING: RefillOptions = RefillOptions {
 /// Starts a town in which each phone hears the gateway, and [`DEPENDANT`] has a channel with each of `peers`.
 fn start_town(options: RefillOptions, peers: &[NodeIndex]) -> TestNetwork {
     create_setup(options, peers).start()
+}
+
+/// Like [`start_town`] with both peers, but [`DEPENDANT`] also has a kiosk channel with [`KIOSK_CENTS`].
+fn create_pooling_setup(options: RefillOptions) -> Setup {
+    let mut setup = create_setup(options, &[RELATIVE, FRIEND, GATEWAY]);
+    setup.channels[2].deposits[0] = Amount(KIOSK_CENTS);
+    setup
 }
 
 fn create_setup(options: RefillOptions, peers: &[NodeIndex]) -> Setup {
@@ -82,7 +90,7 @@ fn list_balances(network: &mut TestNetwork, node: NodeIndex) -> Vec<(NodeKind, u
 
 #[test]
 fn phones_end_with_all_their_money_in_one_kiosk_channel_although_they_reboot() {
-    let mut network = start_town(POOLING, &[RELATIVE, FRIEND]);
+    let mut network = create_pooling_setup(POOLING).start();
     network.pay_invoice(DEPENDANT, RELATIVE, 1000);
     network.pay_invoice(DEPENDANT, FRIEND, 2000);
     for _ in 0..4 {
@@ -94,7 +102,7 @@ fn phones_end_with_all_their_money_in_one_kiosk_channel_although_they_reboot() {
     }
     network.advance_time(HOUR);
     for (node, expected_cents) in [
-        (DEPENDANT, 2 * DEPOSIT_CENTS - 3000),
+        (DEPENDANT, KIOSK_CENTS + 2 * DEPOSIT_CENTS - 3000),
         (RELATIVE, 2 * DEPOSIT_CENTS + 1000),
         (FRIEND, 2 * DEPOSIT_CENTS + 2000),
     ] {
@@ -131,7 +139,7 @@ fn nothing_moves_by_default_or_without_a_gateway_or_with_a_direct_connection() {
     for (options, has_window, is_online) in
         [(RefillOptions::default(), true, false), (POOLING, false, false), (POOLING, true, true)]
     {
-        let mut network = start_town(options, &[RELATIVE, FRIEND]);
+        let mut network = create_pooling_setup(options).start();
         for node in [DEPENDANT, RELATIVE, FRIEND] {
             network.set_ledger_reachable(node, is_online);
         }
@@ -140,23 +148,25 @@ fn nothing_moves_by_default_or_without_a_gateway_or_with_a_direct_connection() {
             false => network.advance_time(6 * HOUR),
         }
         let balances = list_balances(&mut network, DEPENDANT);
-        assert_eq!(balances, [(NodeKind::Phone, DEPOSIT_CENTS); 2], "{options:?} {has_window}");
+        let phone_count =
+            balances.iter().filter(|it| **it == (NodeKind::Phone, DEPOSIT_CENTS)).count();
+        assert_eq!(phone_count, 2, "{options:?} {has_window}");
     }
 }
 
 #[test]
 fn channel_that_funds_a_reservation_of_the_user_stays_open() {
-    let mut network = start_town(POOLING, &[RELATIVE, FRIEND]);
+    let mut network = create_pooling_setup(POOLING).start();
     network.open_reservation(DEPENDANT, VENDOR, 1000);
     (0..4).for_each(|_| run_window(&mut network));
     let balances = list_balances(&mut network, DEPENDANT);
-    assert!(balances.contains(&(NodeKind::Kiosk, DEPOSIT_CENTS)), "{balances:?}");
+    assert!(balances.contains(&(NodeKind::Kiosk, KIOSK_CENTS + DEPOSIT_CENTS)), "{balances:?}");
     assert_eq!(balances.len(), 2, "{balances:?}");
 }
 
 #[test]
 fn money_of_an_automatic_reservation_moves_with_its_channel() {
-    let mut network = start_town(POOLING, &[RELATIVE, FRIEND]);
+    let mut network = create_pooling_setup(POOLING).start();
     network.pay_invoice(DEPENDANT, RELATIVE, 1000);
     network.pay_invoice(DEPENDANT, FRIEND, 1000);
     network.prepare_reservation(DEPENDANT, VENDOR);
@@ -165,17 +175,17 @@ fn money_of_an_automatic_reservation_moves_with_its_channel() {
     (0..4).for_each(|_| run_window(&mut network));
     assert_eq!(
         list_balances(&mut network, DEPENDANT),
-        [(NodeKind::Kiosk, 2 * DEPOSIT_CENTS - 2000)]
+        [(NodeKind::Kiosk, KIOSK_CENTS + 2 * DEPOSIT_CENTS - 2000)]
     );
 }
 
 #[test]
 fn channel_that_a_stranger_has_opened_gets_no_money() {
-    let mut network = start_with_stranger(create_setup(POOLING, &[RELATIVE, FRIEND]), DEPENDANT);
+    let mut network = start_with_stranger(create_pooling_setup(POOLING), DEPENDANT);
     (0..4).for_each(|_| run_window(&mut network));
     assert_eq!(sum_deposits_at_stranger(&mut network), Amount::ZERO);
     let balances = list_balances(&mut network, DEPENDANT);
-    assert!(balances.contains(&(NodeKind::Kiosk, DEPOSIT_CENTS)), "{balances:?}");
+    assert!(balances.contains(&(NodeKind::Kiosk, KIOSK_CENTS + 2 * DEPOSIT_CENTS)), "{balances:?}");
 }
 
 #[test]
@@ -192,7 +202,6 @@ fn vendor_deposits_in_the_operators_channel_although_it_has_no_deposit_there() {
 }
 
 #[test]
-#[should_panic(expected = "the phone has deposited at the stranger")]
 fn phone_proposes_no_channel_to_a_stranger_that_has_opened_one_with_its_peer() {
     let mut setup = create_setup(POOLING, &[RELATIVE]);
     setup.channels.retain(|channel| channel.nodes != [RELATIVE, GATEWAY]);

@@ -2,7 +2,6 @@
 //!
 //! Most tests first run their scenario without the trigger. A failure there has another message.
 
-mod fund_pooling;
 mod gateways;
 mod hubs;
 mod invoices;
@@ -23,7 +22,7 @@ const HOUR: Duration = Duration::from_secs(3600);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// Creates a link along each of `channels`, whose first node deposits the cents. All but `kiosks` are phones.
-fn create_setup(channels: &[([NodeIndex; 2], u64)], kiosks: &[NodeIndex]) -> Setup {
+pub(crate) fn create_setup(channels: &[([NodeIndex; 2], u64)], kiosks: &[NodeIndex]) -> Setup {
     let links = Vec::from_iter(channels.iter().map(|(nodes, _)| *nodes));
     let node_count = links.as_flattened().iter().max().unwrap() + 1;
     let mut setup = Setup::create(node_count, &links);
@@ -37,20 +36,24 @@ fn create_setup(channels: &[([NodeIndex; 2], u64)], kiosks: &[NodeIndex]) -> Set
 }
 
 /// Pays a new invoice of `payee`, and returns whether the payment is saved.
-fn try_payment(network: &mut TestNetwork, [payer, payee]: [NodeIndex; 2], cents: u64) -> bool {
+pub(crate) fn try_payment(
+    network: &mut TestNetwork,
+    [payer, payee]: [NodeIndex; 2],
+    cents: u64,
+) -> bool {
     let (_, invoice) = network.create_invoice(payee, cents);
     let request = network.build_pay_request(&invoice, None);
     matches!(network.send_payment(payer, request).status, PaymentStatus::Saved { .. })
 }
 
-fn get_channel(network: &mut TestNetwork, [node, peer]: [NodeIndex; 2]) -> ChannelView {
+pub(crate) fn get_channel(network: &mut TestNetwork, [node, peer]: [NodeIndex; 2]) -> ChannelView {
     let key = network.get_info(peer).key;
     let channel = network.list_channels(node).into_iter().find(|channel| channel.peer == key);
     channel.expect("the nodes have a channel")
 }
 
 /// Lets `duration` pass while all nodes are off, which costs no steps.
-fn skip_time(network: &mut TestNetwork, duration: Duration) {
+pub(crate) fn skip_time(network: &mut TestNetwork, duration: Duration) {
     let nodes = 0..network.count_nodes();
     nodes.clone().for_each(|node| network.stop_node(node));
     network.advance_time(duration);

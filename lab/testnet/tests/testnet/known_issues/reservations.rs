@@ -1,51 +1,8 @@
 //! Reservations that cannot pay when they are needed.
 
-use meshpay_node::api::{PastPurchase, Request};
-
 use super::*;
 
 const PAYER: NodeIndex = 0;
-
-#[test]
-#[should_panic(expected = "every reservation expires within 10 days")]
-fn prepare_renews_a_reservation_that_would_expire_during_the_outage() {
-    let vendor = 2;
-    let mut network = Setup::create_line(3).start();
-    network.prepare_reservation(PAYER, vendor);
-    skip_time(&mut network, 6 * DAY);
-    network.advance_time(MINUTE);
-    let purchases = vec![PastPurchase { payee: network.get_address(vendor), amount: Amount(300) }];
-    network.send_request(PAYER, Request::Prepare { purchases, is_dry_run: false }).unwrap();
-    network.advance_time(10 * MINUTE);
-    let expiry = network.list_reservations(PAYER).iter().map(|view| view.expiry).max().unwrap();
-    assert!(expiry > network.get_now().wall + 10 * DAY, "every reservation expires within 10 days");
-}
-
-#[test]
-#[should_panic(expected = "the wallet has signed a funding lock toward the absent friend")]
-fn automatic_reservation_avoids_a_peer_that_is_off() {
-    let [first_kiosk, second_kiosk, vendor, friend] = [1, 2, 3, 4];
-    let kiosks = [first_kiosk, second_kiosk];
-    let ends =
-        [[PAYER, first_kiosk], kiosks, [second_kiosk, vendor], [PAYER, friend], [friend, vendor]];
-    let mut network = create_setup(&ends.map(|nodes| (nodes, 5000)), &kiosks).boot();
-    network.advance_time(10 * SECOND);
-    let id = get_channel(&mut network, [PAYER, friend]).id;
-    network.stop_node(friend);
-    network.advance_time(30 * SECOND);
-    network.disconnect_nodes(kiosks);
-    (0..2).for_each(|_| assert!(!try_payment(&mut network, [PAYER, vendor], 300)));
-    network.connect_nodes(kiosks);
-    network.pay_invoice(PAYER, vendor, 300);
-    network.advance_time(MINUTE);
-    let channel = network.list_channels(PAYER).into_iter().find(|it| it.id == id).unwrap();
-    let amount = channel.funding.own_opening_amount;
-    assert_eq!(
-        amount,
-        Amount::ZERO,
-        "the wallet has signed a funding lock toward the absent friend"
-    );
-}
 
 #[test]
 #[should_panic(expected = "the rebooted vendor refuses the reservation")]
