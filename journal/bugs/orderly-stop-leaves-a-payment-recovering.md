@@ -14,4 +14,4 @@
 **Still open.** After a crash, the payment waits for its payee even when its lock has been refunded. The release alone proves nothing, since a lying relay could turn `saved` into `failed` on an image.
 The payee's own report in the release would, but the secrets that open it are not stored (P2).
 
-**Tests.** `orderly_stop_fails_only_the_uncommitted_payments_of_its_own_boot`, and the model `orderly-stop`. `crashed_payment_fails_once_the_payee_has_refunded_its_lock` shows the open case.
+**Tests.** `orderly_stop_fails_only_the_uncommitted_payments_of_its_own_boot`, and the model `orderly-stop`, which finds the defect `FailRecoveringAtStop`. `crashed_payment_fails_once_the_payee_has_refunded_its_lock` shows the open case.

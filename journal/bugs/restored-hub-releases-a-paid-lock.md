@@ -17,4 +17,4 @@ Keeping the proof until the funder countersigns lost: an absent funder would hol
 **Cost.** A hub that knows of a disk loss refunds a recovered lock of a closing hub channel only after its last hop has answered. That money could return only through the last hop anyway,
 but the lock bound does not count that exchange. A plain reboot waits no longer than before.
 
-**Tests.** `restored_hub_releases_no_lock_that_its_ended_funding_lock_has_paid` and `restored_hub_needs_its_last_hop_for_a_refund_only_after_the_close_flag`.
+**Tests.** `restored_hub_releases_no_lock_that_its_ended_funding_lock_has_paid` and `restored_hub_needs_its_last_hop_for_a_refund_only_after_the_close_flag`. The model `hub-disk-after-end` finds the defect `HubInfersRefund`.

@@ -58,7 +58,7 @@ That reasoning missed an offerer with an old disk, on any hop. A tester [found t
 
 - Each lock has 4 more bytes, and relays can link the parts.
 - A wiped payee that meets neither its payer nor a proof is paid at the close, after 60 to 120 days instead of about 30.
-- If payer and payee both lose their disks before the payer has filed, a part can still be refunded. Expected to fail: `saved_split_is_paid_whole_although_payer_and_payee_lose_their_disks`.
+- If payer and payee both lose their disks before the payer has filed, a part can still be refunded. Expected to fail: `saved_split_is_paid_whole_although_its_settled_part_is_dropped_from_every_hop`.
 - The ledger keeps the first proof of a condition. If it pays the first hop of a part with another part's signature, and the payee then loses its record of that part, nobody holds the part's own signature.
   The payee has the money but does not show the sale, which 0.4 did. It needs a disk loss, and closes on two routes, or on one whose part is still open after 30 days. Keeping the settled lock on the last hop would help only routes with one relay.
   A relay now [files that signature](../bugs/displaced-signature.md).

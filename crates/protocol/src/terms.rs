@@ -259,10 +259,11 @@ impl Receipt {
         Self { terms, signature }
     }
 
-    /// Whether the payee named in the terms signed them.
+    /// Whether the payee named in the terms signed them, and their amount is at most [`Amount::MAX`].
     #[must_use]
     pub fn verify(&self) -> bool {
-        self.terms.to_condition().is_some_and(|it| it.verify_receipt(&self.signature))
+        self.terms.amount <= Amount::MAX
+            && self.terms.to_condition().is_some_and(|it| it.verify_receipt(&self.signature))
     }
 }
 

@@ -230,7 +230,7 @@ fn find_party_fault(run: &Run, request: &Request, time: Time) -> Option<String> 
 }
 
 /// Returns the payee's disk loss, up to `time`, that may have left a part of a split `payment`
-/// without its secret: the payer does not return it (M3), or the payee lacks the lock and that part's last
+/// without its secret: neither the payer nor a relay returns it (M3), or the payee lacks the lock and that part's last
 /// relay does not show it.
 fn find_split_fault(run: &Run, payment: &Payment, request: &Request, time: Time) -> Option<String> {
     let secret_time = run.iter_committed_parts(payment).filter_map(|it| it.secret_time).min()?;
@@ -243,12 +243,30 @@ fn find_split_fault(run: &Run, payment: &Payment, request: &Request, time: Time)
     let last_locks =
         parts.flat_map(|part| run.iter_locks(part.hash)).filter(|it| it.receiver == request.payee);
     let mut unsettled = last_locks.filter(|lock| lock.outcome != Outcome::Settled);
-    let is_cooperative =
-        run.is_cooperative(request.payer) && unsettled.all(|lock| run.is_cooperative(lock.offerer));
+    let mut locks = run.iter_committed_parts(payment).flat_map(|part| run.iter_locks(part.hash));
+    // A dishonest payer can abort the open part before a relay files the proof.
+    let has_proof = run.is_cooperative(request.payer)
+        || run.is_honest(request.payer) && locks.any(|lock| is_proof_kept(run, request, lock));
+    let is_cooperative = has_proof && unsettled.all(|lock| run.is_cooperative(lock.offerer));
     (!is_cooperative).then(|| {
         let payee = request.payee;
         format!("payee {payee} of a split payment lost its disk at {loss_time}, and its payer or the last relay of an unsettled part is dishonest or absent")
     })
+}
+
+/// Returns whether `lock` is a settled last hop of `request` whose relay has to file the proof (M3e): it is cooperative,
+/// keeps its disk, and has signed no list that could drop the lock before the payee's last disk loss.
+fn is_proof_kept(run: &Run, request: &Request, lock: &Lock) -> bool {
+    let channel = &run.channels[lock.channel_index];
+    let versions = &channel.ends[channel.get_side(lock.offerer)].versions;
+    let settle_time = lock.ends[0].close_time.unwrap_or(Time::MAX);
+    let Some(settled) = versions.iter().find(|it| it.time >= settle_time) else { return false };
+    let loss_time = run.get_node(request.payee).disk_loss_times.last();
+    let mut before_loss = versions.iter().filter(|it| Some(&it.time) <= loss_time);
+    (lock.receiver, lock.outcome) == (request.payee, Outcome::Settled)
+        && run.is_cooperative(lock.offerer)
+        && run.get_node(lock.offerer).find_disk_loss(request.time).is_none()
+        && before_loss.all(|it| it.signed_version <= settled.version)
 }
 
 /// Returns a fault, from the request up to `time`, that kept the last hop of `payment` from telling the

@@ -77,6 +77,8 @@ pub enum Defect {
     EarlyDrop,
     /// A booted payer reports an undecided payment as failed without asking the payee.
     FailAfterBoot,
+    /// An orderly stop also fails the payments that are recovering.
+    FailRecoveringAtStop,
     /// A payer never gives up.
     IgnoreDeadline,
     /// A payer commits on the accept of a recovered invoice lock.
@@ -129,6 +131,8 @@ pub enum Defect {
     NoHubFiling,
     /// A node files only the proofs and claims that pay itself.
     NoBackupFiling,
+    /// A relay does not file the proof of an outgoing lock once the incoming lock is paid.
+    NoForwardedProofFiling,
     /// A beneficiary ends a funding lock although its funder may hold a higher claim.
     EndWithoutFunder,
     /// A funder fails a voucher when the first of its virtual channels has ended without the claim.
@@ -181,6 +185,8 @@ pub enum Defect {
     ForceOldState,
     /// A node leaves a channel unfrozen at the margin of a claim expiry, if it knows its store to be old.
     NoOldStateFreeze,
+    /// A hub with an old store infers a refund from a missing forward before its last hop has answered.
+    HubInfersRefund,
     /// A hub ends its funding lock while a lock of the hub channel is unresolved.
     HubEndWithOpenLock,
     /// A hub claims only the balance that the funder has countersigned.

@@ -252,13 +252,22 @@ fn make_state_filing(channel: &Channel, lock: (Side, u64), entry: &FundingEntry)
 
 /// The proofs and claims of the paid incoming locks that the peer has not dropped (C4). A peer that has
 /// lost its disk needs them for the hops before it. A closed channel's submissions have filed them.
+///
+/// A relay also files the proofs of its paid outgoing locks, for a payee that has lost the proof of its other
+/// parts (M3e). A payer does not: it keeps that proof itself (M3c), and its filing would identify its account.
 fn iter_backup_filings(
     services: &Services,
     channel: &Channel,
 ) -> impl Iterator<Item = ActionGroup> {
-    let proofs = channel.iter_locks(channel.peer_side()).filter_map(|known| {
-        let is_due = is_backup_filing_due(services, known.lock.get_claim_expiry())
-            && channel.is_resolution_countersigned(known.index);
+    let incoming = channel.iter_locks(channel.peer_side());
+    let incoming = incoming.filter(|known| channel.is_resolution_countersigned(known.index));
+    let forwarded = channel.iter_locks(channel.copy.side).filter(|known| {
+        known.proof.is_some()
+            && known.lock.get_reference(&channel.identity).is_some()
+            && !services.config.has_defect(Defect::NoForwardedProofFiling)
+    });
+    let proofs = incoming.chain(forwarded).filter_map(|known| {
+        let is_due = is_backup_filing_due(services, known.lock.get_claim_expiry());
         let action = make_proof_filing(known.lock, known.proof.filter(|_| is_due)?);
         Some(ActionGroup::new(known.lock.amount, action, false))
     });

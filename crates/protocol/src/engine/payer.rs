@@ -272,7 +272,10 @@ impl Payer {
         id: PaymentId,
         reason: FailureReason,
     ) {
-        let is_pending = self.get_active_status(id) == Some(&PaymentStatus::Pending);
+        let status = self.get_active_status(id);
+        let is_pending = status == Some(&PaymentStatus::Pending)
+            || (status, reason) == (Some(&PaymentStatus::Recovering), FailureReason::Interrupted)
+                && scope.services.config.has_defect(Defect::FailRecoveringAtStop);
         if is_pending && !scope.services.config.has_defect(Defect::IgnoreDeadline) {
             self.fail_payment(scope, id, reason);
         }

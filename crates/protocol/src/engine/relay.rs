@@ -19,8 +19,8 @@ use std::sync::Arc;
 
 use meshpay_base::Address;
 
-use super::Scope;
 use super::channel_set::ChannelSet;
+use super::{Defect, Scope};
 use crate::amount::Amount;
 use crate::channel::{LockClass, LockHints, Resolution};
 use crate::lock::{ChannelId, Hop, Lock, LockReference, LockSalt, ReleaseCause};
@@ -192,8 +192,10 @@ pub(super) fn prove_absence(
 ) -> bool {
     let time = scope.services.clock.get_time(scope.now);
     let is_old_copy = scope.channels.is_old_copy(incoming.channel);
+    let may_lack_proof = scope.channels.may_have_dropped_proofs(incoming.channel, time)
+        && !scope.services.config.has_defect(Defect::HubInfersRefund);
     let is_absent = scope.channels.is_refundable(incoming, fingerprint)
-        || !scope.channels.may_have_dropped_proofs(incoming.channel, time)
+        || !may_lack_proof
             && match is_old_copy {
                 true => scope.channels.is_absence_proven(peer, fingerprint),
                 false => scope.channels.prove_absence(scope.services, peer, fingerprint),

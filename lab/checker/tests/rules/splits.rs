@@ -51,6 +51,28 @@ fn payee_that_loses_its_disk_excuses_no_refunded_part_among_cooperative_nodes() 
 }
 
 #[test]
+fn absent_payer_excuses_a_refunded_part_only_if_the_relay_may_have_dropped_the_settled_one() {
+    for (may_be_dropped, expected) in [(false, &[SavedIsSettled, NodeBalance][..]), (true, &[])] {
+        let mut history = build_split(&[(40, Released)]);
+        let hash = Fingerprint([1; 8]);
+        history.lock = (hash, 1);
+        let route = [RELAY, PAYEE].map(|node| get_identity(node).address()).to_vec();
+        let event = NodeEvent::Attempt { payment: PAYMENT, hash, route, fee: 0, part: Some(60) };
+        history.push(Entry::Node { node: PAYER, event }).add_lock(0, 60).add_lock(1, 60);
+        let payer = get_identity(PAYER).address();
+        let event = NodeEvent::SecretReceived { payer, payment: PAYMENT, hash };
+        history.report_commit().push(Entry::Node { node: PAYEE, event });
+        history.set_time(2.0).resolve_lock(1, Settled).resolve_lock(0, Settled).set_time(3.0);
+        if may_be_dropped {
+            history.advance_end(1, 0).advance_end(1, 1);
+        }
+        history.restart_node(PAYEE, FaultKind::EmptyDisk).report_state(1, 1, StateCause::Resumed);
+        history.save_payment().push_fault(PAYER, FaultKind::Reboot, 1e9);
+        history.close_channels().assert_violations(expected);
+    }
+}
+
+#[test]
 fn settled_part_counts_without_the_event_of_its_commit() {
     let mut history = build_split(&[(60, Settled), (40, Settled)]);
     history.records.retain(|record| {

@@ -15,7 +15,7 @@ use super::steps::Request::{
     self, Attempt, BackUp, Close, CloseReservation, HubAttempt, Part, PassDeadline, PassExpiry,
     PassGracePeriod, PassSyncInterval, Pay, PayThroughHub, Resend, ReserveAtHub, SyncLedger,
 };
-use crate::{Kind, Packet, World};
+use crate::{Kind, Packet, Violation, World};
 
 const FUNDING_PATH: &[usize] = &[0, 1, 2];
 const PATH: &[usize] = &[0, 2, 3];
@@ -67,6 +67,27 @@ fn open_and_settle(world: &mut World) {
 fn open_and_pay(world: &mut World) {
     open_and_lock(world);
     world.deliver_all();
+}
+
+/// The first payment is saved, and the hub has ended its funding lock and dropped the proof (H6). The funder still has
+/// the open lock.
+fn end_funding_before_settlement(world: &mut World) {
+    let is_delivered = |it: &Packet| !(it.receiver == 0 && it.is_channel_message());
+    open_and_lock(world);
+    world.deliver_matching(is_delivered);
+    world.close_reservation(0, 0);
+    world.deliver_matching(is_delivered);
+    world.pay(&[2, 3], 1);
+    world.deliver_matching(is_delivered);
+    world.drop_packets();
+}
+
+/// Checks that the hub channel has not refunded the saved payment to the funder (H5c).
+fn check_no_refund(world: &World) -> Result<(), Violation> {
+    let state = world.get_engine(0).find_hub_channel_state(world.get_identity(2).address());
+    let is_refunded =
+        state.is_some_and(|(_, it)| it.sides.iter().any(|side| side.balance.0 == CAPACITY));
+    (!is_refunded).then_some(()).ok_or(Violation::FailedButPaid(0))
 }
 
 pub(super) fn list_models() -> Vec<Model> {
@@ -138,6 +159,9 @@ fn list_disk_models() -> Vec<Model> {
     vec![
         lose_disk("hub-funder-disk", &[0]),
         lose_disk("hub-disk", &[2]),
+        create_offline_model("hub-disk-after-end", 1, &[DiskLoss(&[2]), FileRestore(2)])
+            .with_preparation(end_funding_before_settlement)
+            .with_invariant(check_no_refund),
         create_offline_model("hub-payee-disk", 1, &[DiskLoss(&[3])])
             .with_preparation(|world| {
                 world.create_invoice(3, 3);

@@ -36,6 +36,22 @@ fn commit_parts(world: &mut World) {
     world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
 }
 
+/// The part through node 1 is settled, and dropped only from its first hop. The settlement of the part through
+/// node 3 is lost in flight, and the payee's backup lacks the secret.
+fn drop_part_from_first_hop(world: &mut World) {
+    accept_first_part(world);
+    world.start_part(0, &[0, 3, 2], 5);
+    world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+    world.back_up(2);
+    world.deliver_one(0, Kind::Secret);
+    world.exchange(1, 2);
+    world.exchange(0, 1);
+    // The fence of this boot is a list in which the payer drops the settled lock.
+    world.reboot(0);
+    world.exchange(0, 1);
+    world.drop_packets();
+}
+
 /// The ledger has paid the relay with the signature of the direct part. The relay has then received the
 /// signature of the other part, and has had a list in which to drop it (M4c).
 fn displace_signature(world: &mut World) {
@@ -263,6 +279,14 @@ pub(super) fn list_split_models() -> Vec<Model> {
         create_model("split-absence", 1, &[DiskLoss(&[0, 1, 2])])
             .with_absences()
             .with_preparation(commit_parts),
+        create_model("split-proof-on-last-hop", 2, &[Reboot, DiskLoss(&[2])])
+            .with_channels(&[[0, 1], [1, 2], [0, 3], [3, 2]])
+            .with_absent_node(0)
+            .with_instant_packets(|packet| {
+                packet.get_kind() == Kind::Handshake && !packet.involves(2)
+            })
+            .with_preparation(drop_part_from_first_hop)
+            .with_invariant(World::check_split_after_absence_of_payer),
         create_model("split-displaced-signature", 2, &[Reboot, DiskLoss(&[2])])
             .with_preparation(displace_signature)
             .with_script(&[SyncLedger(1)]),

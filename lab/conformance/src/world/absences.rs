@@ -54,6 +54,20 @@ impl World {
         require(gain >= 0, Violation::WrongBalance { node: 1, gain })
     }
 
+    /// Checks that node 2 gets all parts of the first payment although node 0 never returns, as long as node 1 has not
+    /// dropped its settled part from their channel (M3e).
+    pub(crate) fn check_split_after_absence_of_payer(&self) -> Result<(), Violation> {
+        let (state, side) = self.get_state(1, 2);
+        if state.sides[side].locks.is_empty() {
+            return Ok(());
+        }
+        let mut world = self.clone();
+        world.sync_in_partition(5, |node| node != 0);
+        world.run_until_stable(|packet| !packet.involves(0))?;
+        let (gain, amount) = (world.compute_gain(2), self.observations.payments[0].order.amount);
+        require(gain == amount.0.cast_signed(), Violation::WrongBalance { node: 2, gain })
+    }
+
     /// Lets `interval_count` sync intervals pass, in which no message arrives and only some nodes sync.
     fn sync_in_partition(&mut self, interval_count: usize, is_online: impl Fn(NodeIndex) -> bool) {
         for index in 0..=interval_count {

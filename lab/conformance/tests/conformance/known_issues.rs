@@ -2,7 +2,6 @@
 //! passes only while its limit or bug exists.
 
 mod lost_disks;
-mod receipts;
 mod recovered_locks;
 
 use meshpay_conformance::{DAY, DEPOSIT, Forgery, Kind, Setup, Status, TIMEOUT, World};

@@ -46,7 +46,9 @@ impl Payer {
             }
             self.save_payment(scope, receipt);
         } else {
-            scope.services.reject_message("the receipt is unexpected, or has an invalid signature");
+            scope
+                .services
+                .reject_message("the receipt is unexpected, or has an invalid signature or amount");
         }
     }
 

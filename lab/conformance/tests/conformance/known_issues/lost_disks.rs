@@ -3,7 +3,8 @@
 use meshpay_conformance::{DAY, Status, TIMEOUT};
 
 use crate::filings::{pass_intervals, pass_intervals_in_contact};
-use crate::split::create_half_settled;
+use crate::forwarded_proofs::create_dropped_first_hop;
+use crate::split::drop_first_part_and_wipe;
 use crate::*;
 
 #[test]
@@ -27,21 +28,15 @@ fn hub_without_its_disk_is_paid_although_the_funder_never_returns() {
     assert_eq!(actual, 1, "the hub has lost what it forwarded");
 }
 
-/// Only the first relay still has the proof that would pay the second part
-/// (`journal/bugs/part-without-its-secret.md`).
+/// The first relay has dropped the settled part from both hops, so only the payer has the proof that would pay the
+/// second part (`journal/bugs/relay-keeps-the-proof-of-a-part.md`).
 #[test]
 #[should_panic(expected = "the second part is refunded")]
-fn saved_split_is_paid_whole_although_payer_and_payee_lose_their_disks() {
+fn saved_split_is_paid_whole_although_its_settled_part_is_dropped_from_every_hop() {
     let [control, actual] = [World::reboot, World::wipe].map(|restart_payer| {
-        let mut world = create_half_settled();
-        world.exchange(PAYER, RELAY_1);
-        assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
-        // The fence of this boot drops the settled lock from the first hop.
-        world.reboot(PAYER);
-        world.exchange(PAYER, RELAY_1);
-        world.drop_packets();
+        let mut world = create_dropped_first_hop();
+        drop_first_part_and_wipe(&mut world);
         restart_payer(&mut world, PAYER);
-        world.wipe(PAYEE);
         pass_intervals(&mut world, 5, &PATH);
         world.run_until_stable(|_| true).unwrap();
         world.compute_gain(PAYEE)
