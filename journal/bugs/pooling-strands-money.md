@@ -21,8 +21,10 @@ A phone without a kiosk channel no longer pools, and its peers keep their channe
 | --- | --- | --- | --- | --- | --- | --- |
 | pooling before the fix | 79.7 | 73.3 | 75.9 | 70.1 | 70.7 | 67.5 |
 | after it | 80.9 | 76.2 | 74.8 | 64.4 | 67.8 | 59.7 |
+| no pooling | 80.3 | 77.1 | 72.8 | 64.9 | 67.3 | 58.3 |
 
-Over the six days, counter payments fell from 72.9% to 70.6%, and remote ones rose from 77.8% to 80.4%. Proposals to kiosks that the roster vouches for might win the late days back.
+Over the six days, counter payments fell from 72.9% to 70.6%, and remote ones rose from 77.8% to 80.4%. **In this town, pooling has lost nearly all of its gain:** without it, the counter share is 70.1%.
+The likely cause is the removed proposal; no run separated it from the other conditions. Proposals to kiosks that the roster vouches for might win the late days back.
 
 **Tests.** `no_pooling_step_makes_a_payable_vendor_unpayable`, `pooling_keeps_the_only_route_to_a_kiosk`, `pooling_deposits_nothing_at_a_kiosk_that_is_off`, `pooling_does_not_start_after_one_failed_sync`,
 `phone_proposes_no_channel_to_a_stranger_that_has_opened_one_with_its_peer`.
