@@ -34,3 +34,18 @@ Without birth times, `chown` or `chmod` of a marker has the same effect. A disk 
 
 **Tests.** `crates/runtime/src/copy_marker/tests.rs` puts back every subset of the files of each change by six methods, and `no_restore_of_ledger_files_pays_a_withdrawal_twice` does so for a ledger.
 `tests/wallet/recovery/file_restores.rs` has each symptom on real processes, and the upgrade. The model `failed-id-on-copy` finds the defect `RetryOnCopiedStore`.
+
+**A second tester** found no false detection in 76 faults and 45 power losses under load, and these faults, all fixed:
+
+- A start did not record the token that it had replaced, so that file alone could be put back.
+- An upgrade without `data/` kept the token that a browser may store.
+- On a full disk the failed replacement ended the process. The node now waits for space, and accepts no token meanwhile.
+
+It also measured the marker's cost, in one run of 10 s each on ext4. A replacement takes four syncs and about 70 kB, so a node that is always busy writes about 12 GB more a day.
+
+| load | syncs, 0.5 | syncs, now | kB written, 0.5 | kB written, now |
+| --- | --- | --- | --- | --- |
+| relay, 1 payment a second | 43 | 83 | 376 | 1,040 |
+| relay, 10 | 414 | 495 | 3,376 | 4,868 |
+| hub, 1 | 46 | 85 | 416 | 1,084 |
+| hub, 10 | 411 | 493 | 3,352 | 4,900 |

@@ -82,6 +82,10 @@ export async function followNode() {
   let pageKey;
   /** @type {(string | undefined)[]} */
   let addresses = [];
+  // A cached page could return after other code has written to this tab's storage.
+  addEventListener("pagehide", () => {
+    pageKey = undefined;
+  });
   for (const { signal } = new AbortController(); ; await sleep(signal)) {
     const response = isTill() ? null : await requestKey();
     const body = await response?.json().catch(() => null);

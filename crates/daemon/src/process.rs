@@ -2,15 +2,18 @@
 
 use std::io;
 use std::path::Path;
+use std::time::Duration;
 
 use meshpay_runtime::link::LinkDriver;
 use meshpay_runtime::{
-    Config, DatabaseError, Home, NodeRuntime, RedbStore, RunError, TokenFile, Wallet,
+    Config, DatabaseError, Home, HomeError, NodeRuntime, RedbStore, RunError, TokenFile, Wallet,
 };
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::api;
 use crate::signature::{Signer, create_nonce};
+
+const TOKEN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 struct Signals {
     interrupt: Signal,
@@ -82,15 +85,41 @@ fn open_runtime(home: &Home, config: &Config) -> Result<(NodeRuntime, Signals), 
     Ok((runtime, signals))
 }
 
+/// Loads the API's token, and waits while the disk has no room for its replacement: the old one may be
+/// revoked. Returns `None` if a signal stops the node meanwhile.
+async fn wait_for_token(home: &Home, signals: &mut Signals) -> Result<Option<String>, HomeError> {
+    use io::ErrorKind::{FileTooLarge, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+    let mut is_reported = false;
+    loop {
+        match home.load_token() {
+            Err(HomeError::Io { cause, .. })
+                if [FileTooLarge, QuotaExceeded, ReadOnlyFilesystem, StorageFull]
+                    .contains(&cause.kind()) =>
+            {
+                if !std::mem::replace(&mut is_reported, true) {
+                    tracing::error!(%cause, "storage failed; the node starts once it can replace api.token");
+                }
+            }
+            result => return result.map(Some),
+        }
+        tokio::select! {
+            _ = signals.interrupt.recv() => return Ok(None),
+            _ = signals.terminate.recv() => return Ok(None),
+            () = tokio::time::sleep(TOKEN_RETRY_INTERVAL) => {}
+        }
+    }
+}
+
 async fn serve_node(
     mut runtime: NodeRuntime,
-    signals: Signals,
+    mut signals: Signals,
     home: &Home,
     config: &Config,
     links: impl LinkDriver,
     open_store: impl Fn(&Path) -> Result<RedbStore, DatabaseError>,
 ) -> Result<(), RunError> {
-    let (token, wallet, node) = (home.load_token()?, runtime.get_wallet(), runtime.get_address());
+    let Some(token) = wait_for_token(home, &mut signals).await? else { return Ok(()) };
+    let (wallet, node) = (runtime.get_wallet(), runtime.get_address());
     let wrap_error =
         |cause| RunError::Bind { key: "api_listen", address: config.api_listen, cause };
     let (listener, address) = api::bind_api(home, config.api_listen).await.map_err(wrap_error)?;

@@ -4,9 +4,11 @@
 //! the node has started, so it exposes an old `api.token`, and its copy marker exposes an old list.
 
 use meshpay_protocol::codec::hash;
+use meshpay_protocol::ledger::ChannelList;
 use serde::{Deserialize, Serialize};
 
 use crate::copy_marker::is_channel_list_copy;
+use crate::files::read_bytes;
 use crate::marked_file::{Content, MarkedFile};
 use crate::{Home, HomeError};
 
@@ -32,7 +34,10 @@ impl Home {
             Ok(Content::Current(history)) => (history, is_channel_list_copy(self)),
             // A release without this file has served the page, so a browser may store its token at the API's address.
             Ok(Content::Unmarked(history)) => {
-                (history, self.get_store_path().exists() || is_channel_list_copy(self))
+                let list = read_bytes(&self.get_channel_list_path());
+                let is_upgrade = self.get_store_path().exists()
+                    || list.is_ok_and(|bytes| !ChannelList::is_current_format(&bytes));
+                (history, is_upgrade || is_channel_list_copy(self))
             }
             Ok(Content::Copy) | Err(HomeError::Invalid { .. }) => (TokenHistory::default(), true),
             Err(error) => return Err(error),
@@ -42,6 +47,7 @@ impl Home {
             return Ok(token);
         }
         if is_exposed || index.is_some() {
+            history.hashes.extend(index.is_none().then(|| hash_token(&token)));
             token = self.write_random_token()?;
             tracing::warn!(
                 "api.token was restored, copied or used by an earlier release; it now holds a new token"

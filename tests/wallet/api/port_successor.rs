@@ -10,6 +10,8 @@ use std::thread::JoinHandle;
 use sha2::{Digest, Sha256};
 
 use crate::api::http::{open_connection, send_request};
+use crate::api::start_and_stop::start_on_full_disk;
+use crate::api::storage::limit_file_size;
 use crate::support::browser::Browser;
 use crate::support::network::{Node, draw_loopback_address, get_text, start_single_node};
 use crate::support::process::{assert_contains, wait_until};
@@ -199,16 +201,33 @@ fn node_proves_its_location_for_no_challenge_that_could_shift_the_fields() {
 }
 
 #[test]
-fn first_start_after_an_upgrade_replaces_the_token_that_a_browser_may_store() {
-    let (mut network, _) = unpack_town(VERSION_5);
-    let node = &mut network.nodes[0];
-    let old_token = node.home.read_token().unwrap();
-    node.start();
-    let token = node.home.read_token().unwrap();
-    node.kill();
-    node.start();
-    let fetch_info = |token: &String| fetch_status(get_api_address(node), "/v1/info", token);
-    assert_eq!([&token, &old_token].map(fetch_info), [200, 401]);
+fn first_start_after_an_upgrade_revokes_the_token_that_a_browser_may_store() {
+    for (has_store, is_disk_full) in [(true, false), (false, false), (true, true)] {
+        let (mut network, _) = unpack_town(VERSION_5);
+        let node = &mut network.nodes[0];
+        let old_token = node.home.read_token().unwrap();
+        if !has_store {
+            std::fs::remove_dir_all(node.home.get_store_path().parent().unwrap()).unwrap();
+        }
+        if is_disk_full {
+            start_on_full_disk(node);
+            limit_file_size(node, None);
+            node.get_process().wait_for_log("node started");
+        } else {
+            node.start();
+        }
+        let token = node.home.read_token().unwrap();
+        let fetch_info =
+            |node: &Node, token| fetch_status(get_api_address(node), "/v1/info", token);
+        assert_eq!(fetch_info(node, &old_token), 401);
+        node.kill();
+        node.start();
+        assert_eq!(fetch_info(node, &token), 200);
+        node.kill();
+        std::fs::write(node.home.get_directory().join("api.token"), &old_token).unwrap();
+        node.start();
+        assert_eq!(fetch_info(node, &old_token), 401);
+    }
 }
 
 #[tokio::test]

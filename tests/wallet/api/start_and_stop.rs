@@ -74,7 +74,7 @@ fn sighup_does_not_kill_a_node_that_reads_its_configuration() {
     });
 }
 
-fn start_on_full_disk(node: &mut Node) {
+pub fn start_on_full_disk(node: &mut Node) {
     let mut command = Command::new("sh");
     command.args(["-c", r#"ulimit -S -f 0 && exec "$0" node --home "$1""#]);
     command.arg(node.create_command(&[]).get_program()).arg(node.home.get_directory());

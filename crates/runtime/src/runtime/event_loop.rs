@@ -23,7 +23,7 @@ use crate::model::{ErrorBody, ErrorCode, Text};
 
 /// Requests that the node has not answered, and whose client still waits.
 const MAX_OPEN_REQUEST_COUNT: usize = 16_384;
-/// How long after a commit the store's copy marker is replaced at the latest. No payment waits for that (S9).
+/// How long after a commit the replacement of the store's copy marker starts. No payment waits for that (S9).
 const COPY_MARKER_DELAY: Duration = Duration::from_millis(500);
 
 pub(super) struct EventLoop<'a, L> {
