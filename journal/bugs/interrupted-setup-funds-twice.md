@@ -9,6 +9,9 @@
 **Fix.** The guard also counts the channels that only a credit shows. A credit's id is a hash of the two ends, so it tries each known wallet as the peer of a credit that no plan explains.
 A run stores the names of new ends before its first credit, since an end without a deposit has no account.
 
+**Found later** by a tester of the fixes. A run that ended before its first credit left those names behind, and a repeat without the homes gave each a second key.
+`town check` and the town's directory now omit a member that has no account and has never synced, if a member in use has its name. The record stays, since the guard may need its key. If the repeat has other names, the old ones stay listed.
+
 **Rejected.** Storing the plan first lets a wallet accept a channel from its other funds. A mark in the id needs no search, but a `ledger setup` of 0.5 would not see such credits, and would repeat them.
 
 **Cost.** One hash for each pair of a wallet and an account with such a credit, which includes those of `ledger fund`; not measured. One more write of each new member.

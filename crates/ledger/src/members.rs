@@ -16,6 +16,7 @@ use crate::records::{Channel, RecordKey, Stage};
 use crate::state::LedgerState;
 use crate::wire::members::{
     Member, MemberSummary, PendingChannel, ReadinessReport, ReplacedChannel,
+    remove_superseded_members,
 };
 
 /// An unchanged report is stored this rarely, so that most syncs write nothing.
@@ -37,33 +38,46 @@ impl Members {
         };
         self.by_key.insert(member.key, member);
     }
+}
 
+impl LedgerState {
     /// Builds the membership of `key`, unless `actions` show that the wallet holds it.
-    pub fn build_changed_membership(&self, key: NodeKey, actions: &[Action]) -> Option<Membership> {
-        let membership = self.build_membership(self.by_key.get(&key)?);
+    pub(crate) fn build_changed_membership(
+        &self,
+        key: NodeKey,
+        actions: &[Action],
+    ) -> Option<Membership> {
+        let membership = self.build_membership(self.members.by_key.get(&key)?);
         let known_digest = find_readiness(actions).map(|readiness| readiness.membership_digest);
         (known_digest != Some(membership.to_digest())).then_some(membership)
     }
 
     fn build_membership(&self, member: &Member) -> Membership {
         let describe_channel = |opening: &Opening| {
-            let peer = self.by_key.get(&find_peer(opening, member.key)?)?;
+            let peer = self.members.by_key.get(&find_peer(opening, member.key)?)?;
             let is_anonymous = (member.role, peer.role) == (Role::Kiosk, Role::Resident);
             let peer_name = (!is_anonymous).then(|| peer.name.clone());
             Some(PlannedChannel { opening: opening.clone(), peer_name, peer_role: peer.role })
         };
         let describe_entry = |key| {
-            let Member { key, name, role, .. } = &self.by_key[key];
+            let Member { key, name, role, .. } = &self.members.by_key[key];
             DirectoryEntry { key: *key, name: name.clone(), role: *role }
         };
+        let mut directory = match member.role {
+            Role::Resident => Vec::new(),
+            Role::Vendor | Role::Kiosk => {
+                self.members.directory.iter().map(describe_entry).collect()
+            }
+        };
+        let is_used = |entry: &DirectoryEntry| {
+            self.accounts.contains_key(&entry.key) || self.members.reports.contains_key(&entry.key)
+        };
+        remove_superseded_members(&mut directory, |entry| &entry.name, is_used);
         Membership {
             name: member.name.clone(),
             role: member.role,
             channels: member.openings.iter().filter_map(describe_channel).collect(),
-            directory: match member.role {
-                Role::Resident => Vec::new(),
-                Role::Vendor | Role::Kiosk => self.directory.iter().map(describe_entry).collect(),
-            },
+            directory,
         }
     }
 }
@@ -198,8 +212,7 @@ impl LedgerState {
             account_balance: self.get_balance(&key),
             last_report,
             has_current_membership: last_report.is_some_and(|report| {
-                report.readiness.membership_digest
-                    == self.members.build_membership(member).to_digest()
+                report.readiness.membership_digest == self.build_membership(member).to_digest()
             }),
         }
     }

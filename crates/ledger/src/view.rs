@@ -69,10 +69,8 @@ impl LedgerState {
             submitted_ranks: ranks.collect(),
             fences: fences.collect(),
             proposals: self.list_proposals(&request.signer),
-            membership: (self
-                .members
-                .build_changed_membership(request.signer, &request.body.actions))
-            .map(Box::new),
+            membership: (self.build_changed_membership(request.signer, &request.body.actions))
+                .map(Box::new),
             filed,
             funding_filings: self.answer_filing_queries(&request.body.actions),
             signatures: self.answer_signature_queries(&request.body.actions),

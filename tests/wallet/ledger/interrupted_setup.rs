@@ -1,5 +1,6 @@
 //! However `ledger setup` is interrupted and repeated, it creates no more than the roster's total.
 
+use std::collections::HashMap;
 use std::fs;
 use std::io;
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -8,8 +9,8 @@ use meshpay_base::NodeKind;
 use meshpay_protocol::Identity;
 use meshpay_protocol::text::Contact;
 
-use crate::support::network::{Network, draw_loopback_address};
-use crate::support::process::{Process, wait_until};
+use crate::support::network::{Network, draw_loopback_address, get_text};
+use crate::support::process::{Exit, Process, create_command, wait_until};
 
 const TOTAL_CENTS: u64 = 2500;
 
@@ -85,7 +86,22 @@ fn interrupt_and_repeat(request_count: usize, change: Change) -> Option<u64> {
         "{change:?} after {request_count} requests: {}",
         exit.stderr
     );
+    if exit.code == Some(0) {
+        assert_unique_names(&network, &ledger_address);
+    }
     Some(interrupted_cents)
+}
+
+/// No member has synced, so `town check` has a finding for each.
+fn assert_unique_names(network: &Network, ledger_address: &str) {
+    let mut command = create_command(&["town", "check", "--json", "--ledger", ledger_address]);
+    command.arg("--data-dir").arg(network.directory.path().join("ledger"));
+    let mut keys = HashMap::new();
+    for finding in Exit::run(&mut command).parse_json().as_array().unwrap() {
+        let key = keys.entry(get_text(&finding["name"])).or_insert(finding["key"].clone());
+        assert_eq!(*key, finding["key"], "two members are named {}", finding["name"]);
+    }
+    assert!(keys.len() >= 3, "`town check` names only {keys:?}");
 }
 
 fn check_every_interruption(change: Change) {

@@ -1,5 +1,7 @@
 //! The operator's commands on the town's members.
 
+use std::collections::BTreeSet;
+
 use meshpay_base::Timestamp;
 use meshpay_protocol::state::{Opening, Party};
 use meshpay_protocol::town::{Readiness, Role};
@@ -28,6 +30,20 @@ pub struct Member {
     /// The most that the net sales of the whole outage can add up to, since the buyers run out of money.
     #[n(6)]
     pub max_takings: Option<Amount>,
+}
+
+/// Removes each of `members` that is unused, if a used one has its name. An interrupted `ledger setup` stores the
+/// names of its new wallets first, and its repeat without those homes gives the names to other keys.
+pub fn remove_superseded_members<T>(
+    members: &mut Vec<T>,
+    get_name: impl Fn(&T) -> &str,
+    is_used: impl Fn(&T) -> bool,
+) {
+    if !members.iter().all(&is_used) {
+        let used = members.iter().filter(|it| is_used(it));
+        let used_names: BTreeSet<_> = used.map(|it| get_name(it).to_owned()).collect();
+        members.retain(|it| is_used(it) || !used_names.contains(get_name(it)));
+    }
 }
 
 /// A member's last report.
