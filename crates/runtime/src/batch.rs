@@ -21,7 +21,7 @@ use tempfile::NamedTempFile;
 
 pub use self::forecast::{Forecast, MAX_FAILURE_COUNT};
 use self::forecast::{forecast_payments, uses_releasable_reservation};
-use self::lost_payments::find_lost_repeats;
+use self::lost_payments::{find_lost_predecessors, find_lost_repeats};
 pub use self::name::BatchName;
 use self::payments::pay_recipients;
 pub use self::recipients::{Recipient, RecipientList};
@@ -142,9 +142,8 @@ impl<'a, C: WalletClient> Batch<'a, C> {
             find_statuses(client, options, recipients, &planned).await?;
         let due = recipients.iter().zip(&statuses).filter(|it| matches!(it.1, Status::Due { .. }));
         let due_cents = HashMap::from_iter(due.map(|(it, _)| (it.key, it.amount_cents)));
-        let has_lost_history = histories.contains(&HistoryState::Lost);
-        let repeats =
-            Repeats::find(&due_cents, &earlier_payments, &options.after, has_lost_history);
+        let mut repeats =
+            Repeats::find(&due_cents, &earlier_payments, &options.after, info.history);
         let may_lack_payments = info.history != HistoryState::Complete;
         let history_doubt =
             describe_history_doubt(&statuses, &histories).filter(|_| !options.force);
@@ -163,22 +162,6 @@ impl<'a, C: WalletClient> Batch<'a, C> {
                 return Err(BatchError::Repeats { error, statuses });
             }
         }
-        let may_name_lost_batch = options.force && may_lack_payments;
-        if !due_cents.is_empty()
-            && !may_name_lost_batch
-            && let Some(name) = repeats.find_unknown_predecessor(&options.after)
-        {
-            let remedy = match may_lack_payments {
-                true => "; if the wallet's data is from a backup that lacks it, add --force",
-                false => "",
-            };
-            let message = format!(
-                "nothing was paid: --after {} names no batch or payment that this wallet has started. \
-                 Correct or remove it{remedy}",
-                name.to_quoted()
-            );
-            return Err(BatchError::refuse(Text::ErrorBatchRepeats, message));
-        }
         if recipients.iter().any(|recipient| recipient.key == info.key) {
             return Err(BatchError::OwnAddress);
         }
@@ -188,6 +171,27 @@ impl<'a, C: WalletClient> Batch<'a, C> {
         } else {
             Some(registry.register_run(&options.batch, recipients, &statuses)?)
         };
+        // The registry is unlocked, so that an absent recipient delays no other run.
+        if !due_cents.is_empty() {
+            if options.force && may_lack_payments {
+                find_lost_predecessors(&self, &mut repeats).await;
+            }
+            if let Some(name) = repeats.find_unknown_predecessor(&options.after) {
+                let remedy = match (may_lack_payments, options.force) {
+                    (false, _) => "",
+                    (true, false) => {
+                        "; if the wallet's data is from a backup that lacks it, add --force"
+                    }
+                    (true, true) => "; no recipient that has answered lists a payment of it",
+                };
+                let message = format!(
+                    "nothing was paid: --after {} names no batch or payment that this wallet is known to \
+                     have started. Correct or remove it{remedy}",
+                    name.to_quoted()
+                );
+                return Err(BatchError::refuse(Text::ErrorBatchRepeats, message));
+            }
+        }
         let rows = recipients.iter().zip(&statuses).zip(&histories);
         let rows = rows.filter(|((_, status), _)| matches!(status, Status::Due { .. }));
         let unverified =

@@ -51,8 +51,18 @@ def check_batch(home: str, *addresses: str) -> None:
             assert error.code == meshpay.ErrorCode.INTERRUPTED, error.reason
 
     wallet = meshpay.Wallet.start(home, config)
-    print("restarted", flush=True)
     wait_until(lambda: not wallet.list_active_payments())
+    # In a boot without a sync, the row is running while it waits for its recipient's records.
+    assert wallet.get_info().history != "complete"
+    forced = meshpay.BatchRequest(
+        batch="Week 1", recipients=recipients, force=True, timeout_ms=2000
+    )
+    rows = wallet.pay_batch(forced).rows
+    assert [row.status for row in rows] == [PAID, RUNNING] and rows[1].doubt, rows
+    assert not wallet.list_active_payments()
+    expect_error(wallet, mistyped, 'pass --after "Week 1"')
+    print("restarted", flush=True)
+    wait_until(lambda: wallet.get_info().known_channel_history == "complete")
     result = wallet.pay_batch(request)
     assert [row.status for row in result.rows] == [PAID, PAID], result
     assert result.summary.paid.amount_cents == 2000

@@ -59,6 +59,26 @@ async fn is_new_payment<C: WalletClient>(
     }
 }
 
+/// Asks the recipients for their records, until `repeats` has proof that every predecessor has started.
+pub async fn find_lost_predecessors<C: WalletClient>(
+    &Batch { client, options, recipients, .. }: &Batch<'_, C>,
+    repeats: &mut Repeats,
+) {
+    let mut answers = stream::iter(recipients)
+        .map(async |it| (it.key, client.list_payee_records(it.key, options.timeout).await))
+        .buffer_unordered(options.parallel_count.into());
+    let mut failure_count = 0;
+    while failure_count < MAX_FAILURE_COUNT
+        && repeats.find_unknown_predecessor(&options.after).is_some()
+        && let Some((payee, answer)) = answers.next().await
+    {
+        match answer {
+            Ok(records) => repeats.add_listed_predecessors(payee, &records, &options.after),
+            Err(_) => failure_count += 1,
+        }
+    }
+}
+
 /// Asks each of `recipients` for the payments that the wallet may have lost, as their rows will.
 pub async fn find_lost_repeats<C: WalletClient>(
     batch @ &Batch { client, options, .. }: &Batch<'_, C>,

@@ -16,7 +16,7 @@ use meshpay_protocol::{NodeKey, PaymentId};
 use super::name::BatchName;
 use super::recipients::Recipient;
 use super::records::{EarlierPayment, RecordState};
-use crate::model::PayeeRecord;
+use crate::model::{HistoryState, PayeeRecord};
 
 /// A saved, running or planned payment with the payee and the amount of a due row.
 struct EqualPayment {
@@ -33,8 +33,8 @@ pub struct Repeats {
     payments: Vec<EqualPayment>,
     /// The start of each origin with a record, by its canonical slug. `None` unless each of its payments has one.
     starts: HashMap<String, Option<u64>>,
-    /// Only with lost history: for each batch, the payees of the due rows to which it has made an equal attempt.
-    /// That history may hide the batch's start, but the check of the attempt has accounted for what preceded it.
+    /// Unless the history is complete: for each batch, the payees of the due rows to which it has made an equal attempt.
+    /// A loss may hide the batch's start, but the check of the attempt has accounted for what preceded it.
     checked_payees: Option<HashMap<String, HashSet<NodeKey>>>,
     /// The payments whose start this store has recorded, or that another run plans.
     started_ids: HashSet<PaymentId>,
@@ -47,14 +47,16 @@ impl Repeats {
         due_cents: &HashMap<NodeKey, u64>,
         earlier_payments: &[EarlierPayment],
         predecessors: &[BatchName],
-        has_lost_history: bool,
+        history: HistoryState,
     ) -> Self {
         let mut repeats = Self {
             payments: Vec::new(),
             starts: HashMap::new(),
-            checked_payees: has_lost_history.then(HashMap::new),
+            checked_payees: (history != HistoryState::Complete).then(HashMap::new),
             started_ids: HashSet::new(),
         };
+        let named_ids: HashSet<PaymentId> =
+            predecessors.iter().filter_map(|name| name.to_string().parse().ok()).collect();
         for payment @ &EarlierPayment { id, payee, state, .. } in earlier_payments {
             let origin = payment.get_origin(predecessors);
             let slug = origin.to_canonical_slug();
@@ -65,6 +67,10 @@ impl Repeats {
             if state != RecordState::Planned {
                 let start = repeats.starts.entry(slug.clone()).or_insert(payment.start_sequence);
                 *start = payment.start_sequence.min(*start);
+                // A refusal can name both a recovered payment's id and its batch.
+                if is_in_batch && named_ids.contains(&id) {
+                    repeats.starts.insert(id.to_string(), None);
+                }
             }
             if due_cents.get(&payee) != Some(&payment.amount_cents) {
                 continue;
@@ -139,6 +145,20 @@ impl Repeats {
                 && self.checked_payees.as_ref().is_none_or(has_checked)
     }
 
+    /// Records that those of `predecessors` have started, at an unknown time, that have an id in `payee`'s `records`.
+    pub fn add_listed_predecessors(
+        &mut self,
+        payee: NodeKey,
+        records: &[PayeeRecord],
+        predecessors: &[BatchName],
+    ) {
+        for name in predecessors {
+            if records.iter().any(|record| name.covers_id(payee, record.id)) {
+                self.starts.entry(name.to_canonical_slug()).or_insert(None);
+            }
+        }
+    }
+
     /// Returns the first of `predecessors` without a record. If that batch started later, it would account for
     /// this run's payments, and the same command would pay them again under a mistyped name.
     pub fn find_unknown_predecessor<'p>(
@@ -171,8 +191,15 @@ impl Repeats {
                 format!("To continue that batch, pass --batch {}", newest.to_quoted()),
             ),
         };
+        let source = match is_unconfirmed(&&self.payments[0]) {
+            true => format!(", last from {source}"),
+            false => format!(
+                " from {source}, which is not proven to precede a name in --after. A batch proves no \
+                 order if release 0.5 or earlier has paid it, or if the wallet may lack its first payments"
+            ),
+        };
         Some(format!(
-            "{} of the recipients already got the same amount, last from {source}. {first_remedy}. \
+            "{} of the recipients already got the same amount{source}. {first_remedy}. \
              To pay them once more, pass{}",
             unconfirmed.iter().map(|payment| payment.payee).collect::<HashSet<_>>().len(),
             String::from_iter(options)
@@ -186,6 +213,14 @@ mod tests {
 
     /// `history` has the batch and the recipient of each payment, oldest first. Recipients 1 and 2 are due.
     fn describe_refusal(history: &[(&str, u8)], predecessors: &[&str]) -> Option<String> {
+        describe_refusal_with_starts(history, predecessors, true)
+    }
+
+    fn describe_refusal_with_starts(
+        history: &[(&str, u8)],
+        predecessors: &[&str],
+        has_starts: bool,
+    ) -> Option<String> {
         let payments = history.iter().zip(0..).map(|(&(memo, recipient), sequence)| {
             let payee = NodeKey([recipient; 32]);
             let name = memo.to_lowercase().parse::<BatchName>().unwrap();
@@ -196,13 +231,13 @@ mod tests {
                 amount_cents: 5,
                 memo: memo.into(),
                 state: RecordState::Started,
-                start_sequence: Some(sequence),
+                start_sequence: has_starts.then_some(sequence),
                 end_sequence: Some(sequence),
             }
         });
         let due_cents = HashMap::from([1, 2].map(|recipient| (NodeKey([recipient; 32]), 5)));
         let predecessors = Vec::from_iter(predecessors.iter().map(|it| it.parse().unwrap()));
-        Repeats::find(&due_cents, &Vec::from_iter(payments), &predecessors, false)
+        Repeats::find(&due_cents, &Vec::from_iter(payments), &predecessors, HistoryState::Complete)
             .describe_refusal(&predecessors)
     }
 
@@ -214,6 +249,15 @@ mod tests {
             let refusal = describe_refusal(&history, predecessors).unwrap();
             assert!(refusal.ends_with("pass --after \"Week 2\""), "{refusal}");
         }
+    }
+
+    #[test]
+    fn refusal_after_the_upgrade_does_not_call_an_older_batch_the_last() {
+        let history = [("Week 1", 1), ("Week 2", 1)];
+        let refusal = describe_refusal_with_starts(&history, &["Week 2"], false).unwrap();
+        assert!(!refusal.contains("last from") && refusal.contains("release 0.5"), "{refusal}");
+        assert!(refusal.ends_with("pass --after \"Week 2\" --after \"Week 1\""), "{refusal}");
+        assert_eq!(describe_refusal_with_starts(&history, &["Week 1", "Week 2"], false), None);
     }
 
     #[test]
@@ -231,7 +275,7 @@ mod tests {
         let (key, names) = (NodeKey([1; 32]), ["week 1", "week 2", "weak 2"]);
         let [first, second, mistyped] = names.map(|name| name.parse::<BatchName>().unwrap());
         let recipient = Recipient { name: "".into(), address: "".into(), key, amount_cents: 5 };
-        let repeats = Repeats::find(&HashMap::new(), &[], &[], true);
+        let repeats = Repeats::find(&HashMap::new(), &[], &[], HistoryState::Lost);
         for (failure_count, is_refused) in [(0, false), (1, true)] {
             let ids = [second.derive_ids(key, 0)[0], first.derive_ids(key, failure_count)[0]];
             let records = [(ids[0], 10), (ids[1], 12)].map(|(id, day)| PayeeRecord {

@@ -90,6 +90,34 @@ fn predecessor_that_has_not_started_is_refused() {
 }
 
 #[test]
+fn forced_run_after_a_loss_needs_a_predecessor_that_a_recipient_lists() {
+    let mut agency = Agency::start();
+    agency.write_list("address,amount\n{0},10\n");
+    agency.run("Week 1", &[]).expect_code(0);
+    agency.erase_history();
+    agency.write_list("address,amount\n{2},10\n{0},10\n");
+    let run = agency.run("Week 2", &["--after=Week 1", "--after=Food 2", "--force"]);
+    run.expect_error(1, "--after \"Food 2\" names no batch or payment");
+    agency.run("Week 2", &["--after=Week 1", "--force"]).expect_code(0);
+    agency.expect_received([2001, 1001]);
+}
+
+#[test]
+fn resumed_predecessor_does_not_account_for_a_new_member_without_a_sync() {
+    let mut agency = Agency::start();
+    agency.write_list("address,amount\n{2},10\n");
+    agency.run("Week 2", &[]).expect_code(0);
+    // To a wallet without a sync, this may be the last row of a batch that it has lost.
+    agency.write_list("address,amount\n{0},10\n");
+    agency.run("Week 1", &[]).expect_code(0);
+    agency.network.nodes[1].restart_with(|_| {});
+    agency.network.wait_until_idle();
+    agency.write_list("address,amount\n{2},10\n");
+    agency.run("Weak 2", &["--after=Week 1", "--force"]).expect_error(1, "--after \"Week 2\"");
+    agency.expect_received([1000, 1000]);
+}
+
+#[test]
 fn name_with_other_word_boundaries_needs_the_earlier_name() {
     let agency = Agency::start();
     let names =

@@ -1,4 +1,4 @@
-//! Random sequences of batches, single payments and losses of the store, with slow, failed and recovered payments.
+//! Random sequences of batches, single payments, boots and losses of the store, with slow, failed and recovered payments.
 
 use std::collections::HashMap;
 
@@ -10,9 +10,8 @@ use rand::{RngExt, SeedableRng};
 use super::Repeats;
 use crate::batch::records::{EarlierPayment, RecordState, list_later_payees};
 use crate::batch::{BatchName, Recipient};
-use crate::model::PayeeRecord;
+use crate::model::{HistoryState, PayeeRecord};
 
-const SEED_COUNT: u64 = 100;
 const STEP_COUNT: usize = 30;
 const PAYEES: [NodeKey; 3] = [NodeKey([1; 32]), NodeKey([2; 32]), NodeKey([3; 32])];
 const DAY_S: u64 = 86_400;
@@ -23,6 +22,7 @@ struct Command {
     predecessors: Vec<BatchName>,
     payees: Vec<NodeKey>,
     amount_cents: u64,
+    force: bool,
 }
 
 /// A payment that has started, whatever the store knows of it.
@@ -44,6 +44,8 @@ struct Simulation {
     rng: StdRng,
     time_s: u64,
     loss_count: usize,
+    /// Whether the wallet has found out since its boot if it has lost history.
+    is_verified: bool,
     history_length: u64,
     store: Vec<EarlierPayment>,
     attempts: Vec<Attempt>,
@@ -121,7 +123,26 @@ impl Simulation {
         self.history_length = self.rng.random_range(0..=self.history_length);
         self.store.retain(|it| it.end_sequence < Some(self.history_length));
         self.loss_count += 1;
+        self.is_verified = false;
         self.log.push(format!("keep {} entries", self.history_length));
+    }
+
+    fn get_history_state(&self) -> HistoryState {
+        match (self.is_verified, self.loss_count) {
+            (false, _) => HistoryState::Unverified,
+            (true, 0) => HistoryState::Complete,
+            (true, _) => HistoryState::Lost,
+        }
+    }
+
+    fn list_payee_records(&self, payee: NodeKey) -> Vec<PayeeRecord> {
+        let saved =
+            self.attempts.iter().filter(|it| (it.payee, it.is_saved) == (payee, Some(true)));
+        Vec::from_iter(saved.map(|it| PayeeRecord {
+            id: it.id,
+            amount_cents: Some(it.amount_cents),
+            deadline: Some(it.deadline),
+        }))
     }
 
     /// Applies the checks of a run. Returns the rows that it would start, or its refusal.
@@ -135,22 +156,26 @@ impl Simulation {
         };
         let due = Vec::from_iter(command.payees.iter().copied().filter(is_due));
         let due_cents = HashMap::from_iter(due.iter().map(|payee| (*payee, *amount_cents)));
-        let repeats = Repeats::find(&due_cents, &others, predecessors, self.loss_count > 0);
+        let history = self.get_history_state();
+        let mut repeats = Repeats::find(&due_cents, &others, predecessors, history);
         if let Some(refusal) = repeats.describe_refusal(predecessors) {
             return Err(refusal);
         }
-        if self.loss_count == 0 && repeats.find_unknown_predecessor(predecessors).is_some() {
+        if command.force && history != HistoryState::Complete {
+            for &payee in &command.payees {
+                repeats.add_listed_predecessors(
+                    payee,
+                    &self.list_payee_records(payee),
+                    predecessors,
+                );
+            }
+        }
+        if repeats.find_unknown_predecessor(predecessors).is_some() {
             return Err(String::new());
         }
         let later_payees = list_later_payees(&own, &others);
         let rows = due.into_iter().filter_map(|key| {
-            let saved =
-                self.attempts.iter().filter(|it| (it.payee, it.is_saved) == (key, Some(true)));
-            let records = Vec::from_iter(saved.map(|it| PayeeRecord {
-                id: it.id,
-                amount_cents: Some(it.amount_cents),
-                deadline: Some(it.deadline),
-            }));
+            let records = self.list_payee_records(key);
             let (address, amount_cents) = (String::new(), *amount_cents);
             let recipient = Recipient { name: String::new(), address, key, amount_cents };
             let has_record =
@@ -158,7 +183,7 @@ impl Simulation {
             let next_count = (0..STEP_COUNT as u64).rfind(has_record).map(|count| count + 1);
             let id =
                 name.derive_ids(key, next_count.unwrap_or(later_payees.contains(&key).into()))[0];
-            let is_accepted = self.loss_count == 0
+            let is_accepted = history == HistoryState::Complete
                 || repeats
                     .list_unconfirmed_records(&recipient, &records, name, predecessors)
                     .is_empty();
@@ -176,7 +201,13 @@ impl Simulation {
             command.predecessors = names.map(|it| it.trim_matches('"').parse().unwrap()).collect();
         }
         let names = Vec::from_iter(command.predecessors.iter().map(BatchName::to_string));
-        self.log.push(format!("run {} after {names:?} at {} s", command.name, self.time_s));
+        self.log.push(format!(
+            "run {} after {names:?} at {} s, force {}, {:?}",
+            command.name,
+            self.time_s,
+            command.force,
+            self.get_history_state()
+        ));
         let rows = self.check_command(&command);
         for (payee, id) in rows.unwrap_or_else(|it| panic!("{it}\n{}", self.log.join("\n"))) {
             let origin = command.name.to_string();
@@ -225,7 +256,7 @@ impl Simulation {
 
     fn execute_random_step(&mut self) {
         let rng = &mut self.rng;
-        match rng.random_range(0..12) {
+        match rng.random_range(0..13) {
             0..5 => {
                 let number = rng.random_range(1..6);
                 let name: BatchName = format!("week {number}").parse().unwrap();
@@ -239,6 +270,7 @@ impl Simulation {
                     name,
                     payees: PAYEES.into_iter().filter(|_| rng.random_bool(0.7)).collect(),
                     amount_cents: if number == 3 { 12 } else { 10 },
+                    force: rng.random_bool(0.8),
                 };
                 self.run_command(command);
             }
@@ -257,19 +289,20 @@ impl Simulation {
                     self.recover_payment(index, String::new());
                 }
             }
+            10 => self.is_verified = !self.is_verified,
             _ => self.time_s += [60, 3 * DAY_S].choose(rng).unwrap(),
         }
     }
 }
 
-#[test]
-fn no_command_pays_a_recipient_again_under_a_mistyped_name() {
+fn check_sequences(seeds: impl Iterator<Item = u64> + Clone) {
     let mut rerun_count = 0;
-    for seed in 0..SEED_COUNT {
+    for seed in seeds.clone() {
         let mut simulation = Simulation {
             rng: StdRng::seed_from_u64(seed),
             time_s: 10 * DAY_S,
             loss_count: 0,
+            is_verified: seed % 2 == 0,
             history_length: 0,
             store: Vec::new(),
             attempts: Vec::new(),
@@ -282,5 +315,17 @@ fn no_command_pays_a_recipient_again_under_a_mistyped_name() {
             }
         }
     }
-    assert!(rerun_count > 5 * SEED_COUNT as usize, "only {rerun_count} rows were paid");
+    assert!(rerun_count > 5 * seeds.count(), "only {rerun_count} rows were paid");
+}
+
+#[test]
+fn no_command_pays_a_recipient_again_under_a_mistyped_name() {
+    // In sequence 861, a refusal names a recovered payment's id beside its batch.
+    check_sequences((0..100).chain([861]));
+}
+
+#[test]
+#[ignore = "slow"]
+fn no_command_pays_a_recipient_again_in_further_sequences() {
+    check_sequences(100..400);
 }
