@@ -11,3 +11,5 @@
 **Cost:** None.
 
 **Tests:** `kiosk_that_lacks_a_planned_deposit_is_named_until_it_is_funded`.
+
+**Later find, by a tester of this fix:** The remedy said to credit the difference, so a resident who had moved the roster's money into a channel of her own received it twice. Both commands now say that the roster has credited it, and that the member pays it in again. The same test checks both texts.

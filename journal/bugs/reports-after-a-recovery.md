@@ -11,3 +11,5 @@
 **Cost:** None.
 
 **Tests:** `every_report_after_a_recovery_is_stored_however_many_changes_were_lost`.
+
+**Later find, by a tester of this fix:** After a recovery under release 0.5, the stored reports kept their lost numbers through the upgrade. A stored number above the current revision no longer blocks a report. Clamping at load lost, because a restarted replica would differ from a running one. Test: `stored_report_with_a_number_above_the_current_revision_is_replaced`.

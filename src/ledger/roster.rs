@@ -61,6 +61,9 @@ pub struct SetupArgs {
     /// one omits
     #[arg(long)]
     additional: bool,
+    /// Turn each vendor whose kind is now phone, without daily_takings, into a resident
+    #[arg(long)]
+    demote_vendors: bool,
     /// The money that the roster should give: all funds and deposits, also those of rows that an
     /// earlier run has applied. Take it from the budget, so that a row of subtotals cannot pass
     #[arg(long, value_name = "AMOUNT", value_parser = parse_amount)]
@@ -127,7 +130,9 @@ pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
             .map_err(anyhow::Error::msg)
             .context("--ledger goes into each config.toml")?,
     );
-    if let Some(changes) = describe_role_changes(&roster, &wallets, &grants.members) {
+    if let Some(changes) =
+        describe_role_changes(&roster, &wallets, &grants.members, args.demote_vendors)
+    {
         print_diagnostic(format!("warning: {changes}"));
     }
     print_line(format!("It creates {new_money} of new money."))?;
@@ -161,14 +166,16 @@ pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
         let planned = Vec::from_iter(plans.iter().map(|plan| build_opening(plan, &wallets)));
         // After an interruption, a later run recognizes a credit only if the ledger knows the channel's other end.
         let ends: HashSet<_> = planned.iter().flat_map(|it| it.parties).map(|it| it.key).collect();
-        let mut new_members = list_changed_members(&roster, &wallets, &[], &grants.members);
+        let mut new_members =
+            list_changed_members(&roster, &wallets, &[], &grants.members, args.demote_vendors);
         new_members.retain(|it| ends.contains(&it.key) && !grants.is_known_wallet(&it.key));
         let mut stored_members = grants.members.clone();
         stored_members.extend(new_members.iter().map(|it| (it.key, it.clone())));
         store_members(new_members, &client, &operator).await?;
         // The money precedes the plan, so that no wallet accepts a channel from its other funds.
         fund_accounts(&roster, &wallets, &planned, &client, &operator).await?;
-        let members = list_changed_members(&roster, &wallets, &planned, &stored_members);
+        let members =
+            list_changed_members(&roster, &wallets, &planned, &stored_members, args.demote_vendors);
         store_members(members, &client, &operator).await?;
         for plans in town.channels.chunks(MAX_AGREEMENT_COUNT) {
             let batch = town.sign_agreements(plans);

@@ -8,6 +8,7 @@ use meshpay_ledger::wire::members::{Member, MemberSummary};
 use meshpay_protocol::state::Party;
 use meshpay_protocol::town::{Readiness, Role};
 use meshpay_protocol::{Amount, NodeKey};
+use meshpay_runtime::model::NO_EXPIRY;
 use serde::Serialize;
 
 use crate::wallet::output::{format_local_date, format_local_time};
@@ -40,7 +41,9 @@ pub enum Problem {
 impl Problem {
     pub fn get_remedy(self) -> &'static str {
         match self {
-            Self::AccountShort => "credit the difference with `meshpay ledger fund`.",
+            Self::AccountShort => {
+                "the roster has already credited these deposits, and `meshpay ledger statement` shows where they went. Run `meshpay ledger fund` only for money that the member pays in again."
+            }
             Self::UnusedDeposit => "run `meshpay channel refill ID AMOUNT` on the device.",
             Self::NotJoined => "run `meshpay town join` on the device.",
             Self::NoKiosk | Self::SingleKiosk => {
@@ -207,7 +210,10 @@ impl MemberChecks<'_> {
         }
         let end = self.criteria.now + Duration::from_secs(self.criteria.day_count * DAY_S);
         let explanation = match self.get_readiness().and_then(|it| it.reserved_until) {
-            None => "Has reported no money in a reservation or a private channel.".to_owned(),
+            None => "Has reported no money in a reservation, a private channel or a channel with a vendor.".to_owned(),
+            Some(NO_EXPIRY) if !self.summary.has_direct_channel => {
+                "The channels in which it has reported money are closed or disputed.".to_owned()
+            }
             // The report is rounded down to a day.
             Some(day) if day + Duration::from_secs(DAY_S) <= end => {
                 format!("Its reservations end around {}.", format_local_date(day.0))

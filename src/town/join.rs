@@ -142,7 +142,8 @@ fn describe_membership(membership: &Membership) -> Vec<String> {
         iter_in_state(PlannedChannelState::Accepted).map(|it| it.own_deposit_cents).sum();
     if accepted_cents > membership.account_cents {
         lines.push(format!(
-            "The accepted channels take {}, but the account holds {}; ask the ledger's operator to fund it.",
+            "The accepted channels take {}, but the account holds {}. The roster credits each \
+             deposit only once, so pay the difference in at the ledger's operator.",
             format_amount(accepted_cents),
             format_amount(membership.account_cents)
         ));

@@ -153,7 +153,10 @@ impl LedgerState {
             Some(_) => self.get_recovery().map_or(0, |it| it.last_revision_number + 1),
             None => 0,
         };
-        let is_new = self.members.reports.get(&key).is_none_or(|old| {
+        // Release 0.5 stored the numbers of lost revisions, which can exceed the current one.
+        let stored = self.members.reports.get(&key);
+        let stored = stored.filter(|it| it.revision_number <= self.get_revision_number());
+        let is_new = stored.is_none_or(|old| {
             old.revision_number < revision_number
                 && (old.readiness != readiness || old.time + REPORT_INTERVAL <= time)
         });
@@ -203,10 +206,15 @@ impl LedgerState {
         let public = self
             .iter_channels(&key)
             .filter(|channel| channel.stage == Stage::Open && !channel.get_opening().is_private);
+        let has_direct_channel = open.iter().any(|(peer, channel)| {
+            channel.get_opening().is_private
+                || self.members.by_key.get(peer).is_some_and(|it| it.role == Role::Vendor)
+        });
         let last_report = self.members.reports.get(&key).copied();
         MemberSummary {
             member: member.clone(),
             open_channels: public.map(list_parties).collect(),
+            has_direct_channel,
             pending_channels: pending_channels.collect(),
             replaced_channels: replaced_channels.collect(),
             account_balance: self.get_balance(&key),

@@ -103,6 +103,8 @@ impl LedgerState {
         self.recoveries.insert(self.recoveries.len() as u64, recovery);
         // The lost records may continue the current run, so no later change may get a revision of it.
         self.revisions.run_id = self.revisions.run_id.map(|_| u64::from_le_bytes(epoch.0));
+        // The lost records may have withdrawn, declined or replaced each proposal.
+        self.remove_all_proposals();
         self.edit_recovery();
     }
 
@@ -214,8 +216,6 @@ impl LedgerState {
         let pause_time = recovery.pause_time;
         self.insert_downtime(pause_time, self.time);
         if phase == Phase::Ended {
-            // The lost records may have withdrawn, declined or replaced each proposal.
-            self.remove_all_proposals();
             self.lost_periods.insert(pause_time);
             self.mark_changed(RecordKey::LostPeriod(pause_time));
         }

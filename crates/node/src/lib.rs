@@ -28,6 +28,7 @@ pub use node::Node;
 pub use power::{DeviceStatus, PowerMode, PowerOptions, PowerState};
 pub use refill_policy::RefillOptions;
 pub use reservations::policy::is_automatic_reservation;
+pub use town::enrollment::NO_EXPIRY;
 pub use transport::envelope::{
     MAX_URGENT_TIME_LEFT, PAYMENT_MESSAGE_LIFETIME, URGENT_EXCHANGE_TIME,
 };

@@ -1,6 +1,6 @@
 //! The node as a member of its town's roster. It has no timer and sends no frame until a client asks.
 
-mod enrollment;
+pub(crate) mod enrollment;
 mod fill_level;
 mod status;
 mod survey;

@@ -35,6 +35,7 @@ pub use failure::{Failure, FailureParty};
 pub use funds::{Balance, Funds, FundsPart, FundsState, Peer};
 pub use history::{HistoryEntry, HistoryKind, HistoryPage, HistoryQuery};
 pub use invoice::{Invoice, InvoicePage, InvoiceQuery, InvoiceRequest, InvoiceStatus};
+pub use meshpay_node::NO_EXPIRY;
 pub use meshpay_node::api::HistoryState;
 pub use message::{Message, Text};
 pub use node::{ErrorBody, ErrorCode, Event, Info, LedgerRoute, Statistics};

@@ -20,11 +20,13 @@ const BATCH_SIZE: usize = 32;
 const MAX_EXAMPLE_COUNT: usize = 3;
 
 /// Lists the members whose record differs from the `stored` one. A roster may omit what an earlier one said.
+/// A vendor becomes a resident only with `demotes_vendors`, since `roster` may be older than that role.
 pub fn list_changed_members(
     roster: &Roster,
     wallets: &[Wallet],
     planned: &[Opening],
     stored: &HashMap<NodeKey, Member>,
+    demotes_vendors: bool,
 ) -> Vec<Member> {
     let mut openings_by_key = HashMap::<_, Vec<_>>::new();
     for opening in planned {
@@ -39,7 +41,7 @@ pub fn list_changed_members(
         let mut additions = openings_by_key.remove(&key).unwrap_or_default();
         additions.retain(|opening| !openings.contains(opening));
         openings.extend(additions.into_iter().cloned());
-        let inherited = old.filter(|_| !row.is_resident());
+        let inherited = old.filter(|_| !(demotes_vendors && row.is_resident()));
         let (daily_takings, max_takings) = match (row.daily_takings, inherited) {
             (Amount::ZERO, Some(old)) => (old.daily_takings, old.max_takings),
             (amount, _) => (amount, Some(row.max_takings).filter(|it| *it > Amount::ZERO)),
@@ -67,12 +69,17 @@ pub fn list_changed_members(
     members.collect()
 }
 
-/// Names the `stored` vendors that `roster` turns into residents.
+/// Names the `stored` vendors that `roster` lists as residents.
 pub fn describe_role_changes(
     roster: &Roster,
     wallets: &[Wallet],
     stored: &HashMap<NodeKey, Member>,
+    demotes_vendors: bool,
 ) -> Option<String> {
+    let effect = match demotes_vendors {
+        true => "become residents, because their kind is phone",
+        false => "keep their role, although their kind is phone; --demote-vendors changes it",
+    };
     let changed = roster.members.iter().zip(wallets).filter(|(row, wallet)| {
         row.is_resident()
             && stored.get(&wallet.contact.key).is_some_and(|it| it.role == Role::Vendor)
@@ -80,7 +87,7 @@ pub fn describe_role_changes(
     let names = Vec::from_iter(changed.map(|(row, _)| &row.name));
     (!names.is_empty()).then(|| {
         format!(
-            "{} vendors become residents, because their kind is phone. The first are {:?}",
+            "{} vendors {effect}. The first are {:?}",
             names.len(),
             &names[..names.len().min(MAX_EXAMPLE_COUNT)]
         )

@@ -79,6 +79,10 @@ impl Town {
     /// Runs `ledger setup` on the addresses of all nodes, and on `rows` of name, kind, peer, deposit,
     /// peer_deposit, daily_takings, address and private.
     pub fn run_setup(&self, rows: &str) -> Exit {
+        self.run_setup_with_options(rows, &[])
+    }
+
+    pub fn run_setup_with_options(&self, rows: &str, options: &[&str]) -> Exit {
         let addresses =
             self.nodes.iter().map(|(name, node)| format!("{name},,,,,,{},\n", read_address(node)));
         let rows =
@@ -89,13 +93,8 @@ impl Town {
         let [path, homes] =
             ["town.csv", "homes"].map(|name| self.get_path(name).display().to_string());
         std::fs::write(&path, &roster).unwrap();
-        self.network.try_ledger_command(&[
-            "setup",
-            &path,
-            "--homes",
-            &homes,
-            &format_total_option(&roster),
-        ])
+        let arguments = ["setup", &path, "--homes", &homes, &format_total_option(&roster)];
+        self.network.try_ledger_command(&[&arguments[..], options].concat())
     }
 
     pub fn run_check(&self, options: &[&str]) -> Exit {

@@ -126,6 +126,8 @@ fn kiosk_that_lacks_a_planned_deposit_is_named_until_it_is_funded() {
     wait_for_finding(&town, "market account_short", true);
     let output = town.nodes["market"].run(&["town", "join"]).expect_code(0).stdout;
     assert_contains(&output, "take 20.00, but the account holds 19.00");
+    assert_contains(&output, "The roster credits each deposit only once");
+    assert_contains(&town.run_check(&[]).stdout, "the roster has already credited these deposits");
     town.network.run_ledger_command(&["fund", &market, "1.00"]);
     town.sync_until_funded(7000);
     wait_for_finding(&town, "market account_short", false);
@@ -171,11 +173,89 @@ fn only_the_kind_phone_turns_a_vendor_into_a_resident() {
         ("phone", "", "resident", true),
         ("", "", "resident", false),
     ] {
-        let exit = town.run_setup(&format!("ana,{kind},market,50,20,{daily_takings}"));
+        let exit = town.run_setup_with_options(
+            &format!("ana,{kind},market,50,20,{daily_takings}"),
+            &["--demote-vendors"],
+        );
         assert_eq!(exit.expect_code(0).stderr.contains("become residents"), has_warning);
         let membership = town.nodes["ana"].run_json(&["town", "join", "--dry-run"]);
         assert_eq!(membership["role"], expected_role, "kind is {kind:?}");
     }
+}
+
+#[test]
+fn repeat_of_the_first_roster_keeps_a_later_role_and_its_takings() {
+    let (town, first_rows) = (start_pair(), "ana,phone,market,50,20");
+    town.run_setup(first_rows).expect_code(0);
+    town.join_all(&["ana"]);
+    town.sync_until_funded(7000);
+    town.run_setup("ana,vendor,market,50,20,50").expect_code(0);
+    assert_contains(&town.run_setup(first_rows).expect_code(0).stderr, "--demote-vendors");
+    assert_eq!(town.nodes["ana"].run_json(&["town", "join", "--dry-run"])["role"], "vendor");
+    wait_for_finding(&town, "ana will_run_full", true);
+}
+
+/// Opens ana's channel with a kiosk, and those of `rows` with the vendor bakery.
+fn start_town_with_vendor(rows: &str, expected_cents: u64) -> Town {
+    let mut town = start_pair();
+    town.add_phone("bakery", &["ana"]);
+    town.run_setup(&format!("{ROWS}\nbakery,vendor\n{rows}")).expect_code(0);
+    town.join_all(&["ana", "bakery"]);
+    town.sync_until_funded(expected_cents);
+    town
+}
+
+#[test]
+fn channel_with_a_vendor_prepares_a_resident_until_it_is_disputed() {
+    for private in ["yes", ""] {
+        let mut town = start_town_with_vendor(&format!("ana,,bakery,10,,,,{private}"), 8000);
+        wait_for_finding(&town, "ana not_prepared", false);
+        town.nodes.get_mut("ana").unwrap().kill();
+        let id = get_channel_id(&town, "bakery");
+        town.nodes["bakery"].run(&["channel", "close", &id, "--force"]).expect_code(0);
+        wait_for_finding(&town, "ana not_prepared", true);
+    }
+}
+
+/// A resident's wallet knows the roles of its planned peers only.
+#[test]
+#[should_panic(expected = "the channel with the vendor does not count")]
+fn unplanned_channel_with_a_vendor_prepares_a_resident() {
+    let town = start_town_with_vendor("bakery,,market,,20", 9000);
+    town.network.run_ledger_command(&["fund", &town.nodes["ana"].get_address(), "10.00"]);
+    town.nodes["ana"].run_json(&["channel", "open", &town.nodes["bakery"].get_address(), "10.00"]);
+    town.sync_until_funded(10_000);
+    town.nodes["ana"].run_json(&["channel", "sync"]);
+    let is_named = town.list_findings(&[]).iter().any(|it| it == "ana not_prepared");
+    assert!(!is_named, "the channel with the vendor does not count");
+}
+
+/// Ben declines ana's proposal, which she then withdraws if `is_withdrawn`, and he joins after all.
+fn join_after_decline(is_withdrawn: bool) -> Town {
+    let mut town = Town::start_ledger();
+    ["ana", "ben"].iter().for_each(|name| town.add_phone(name, &[]));
+    town.run_setup("ana,,ben,20,,,,yes").expect_code(0);
+    town.join_all(&["ana"]);
+    town.nodes["ben"].run_json(&["channel", "sync"]);
+    town.nodes["ben"].run_json(&["channel", "close", &get_channel_id(&town, "ben")]);
+    assert_eq!(get_planned_state(&town, "ana"), "offered");
+    if is_withdrawn {
+        town.nodes["ana"].run_json(&["channel", "close", &get_channel_id(&town, "ana")]);
+    }
+    town.join_all(&["ben"]);
+    town
+}
+
+#[test]
+#[should_panic(expected = "the channel has opened while it was offered")]
+fn declined_channel_between_equals_waits_for_its_proposer() {
+    let state = get_planned_state(&join_after_decline(false), "ana");
+    assert_eq!(state, "offered", "the channel has opened while it was offered");
+}
+
+#[test]
+fn declined_and_withdrawn_channel_between_equals_waits_for_its_proposer() {
+    assert_eq!(get_planned_state(&join_after_decline(true), "ana"), "offered");
 }
 
 /// Plans a town of one kiosk, one vendor and `resident_count` residents, who each have paid `payee`.

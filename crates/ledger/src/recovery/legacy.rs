@@ -26,9 +26,6 @@ impl LedgerState {
         };
         let seed = (self.revisions.run_id, time);
         self.start_recovery(Epoch(hash("epoch", &seed).truncate()), self.time);
-        if loss_time.is_some() {
-            self.remove_all_proposals();
-        }
         if copy_time.is_none() {
             let recovery = self.edit_recovery();
             recovery.phase = Phase::Ended;

@@ -84,6 +84,8 @@ pub struct MemberSummary {
     pub member: Member,
     /// The ends of each channel that is neither closed, disputed nor private, with their deposits and refills.
     pub open_channels: Vec<[Party; 2]>,
+    /// Whether a private channel, or a channel with a vendor, is neither closed nor disputed.
+    pub has_direct_channel: bool,
     pub pending_channels: Vec<PendingChannel>,
     pub replaced_channels: Vec<ReplacedChannel>,
     pub account_balance: Amount,

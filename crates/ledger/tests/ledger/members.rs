@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshpay_ledger::wire::members::{Member, ReadinessReport};
 use meshpay_ledger::wire::recovery::RecoveryStep;
 use meshpay_ledger::wire::{Command, Reply};
-use meshpay_ledger::{Ledger, RequestError};
+use meshpay_ledger::{Ledger, Record, RequestError};
 use meshpay_protocol::ledger::{AccountView, Action, Signed, SyncNonce, SyncRequest};
 use meshpay_protocol::town::{Readiness, Role};
 use meshpay_protocol::{Amount, Identity};
@@ -96,6 +96,33 @@ fn every_report_after_a_recovery_is_stored_however_many_changes_were_lost() {
         backup.apply_recovery_step(RecoveryStep::End { skips_unheard: true }).unwrap();
         [20, 30, 40].into_iter().for_each(|percent| assert_stored(&mut backup, percent));
     }
+}
+
+/// Release 0.5 stored the number of a lost revision with a report.
+#[test]
+fn stored_report_with_a_number_above_the_current_revision_is_replaced() {
+    let (mut ledger, ana) = (create_ledger(), create_identity(1));
+    ledger.apply_command(Command::SetMembers(vec![build_member(&ana)])).unwrap();
+    let view =
+        ledger.handle_sync_request(START, &sign_sync_request(&ana, Vec::new())).unwrap().body;
+    let membership_digest = view.membership.unwrap().to_digest();
+    let readiness = Readiness {
+        membership_digest,
+        reserved_until: None,
+        can_receive: true,
+        fill_percent: None,
+    };
+    let report = ReadinessReport { time: START, readiness, revision_number: 1000 };
+    let records = ledger.take_changes().into_iter().map(|(_, record)| record);
+    let records = records.chain([Record::Readiness(ana.key(), report)]);
+    let mut ledger = Ledger::restore(create_identity(0), records);
+    ledger.start_run(2);
+
+    let readiness = Readiness { can_receive: false, ..readiness };
+    let request = SyncRequest::new(SyncNonce([0; 16]), vec![Action::ReportReadiness(readiness)]);
+    let request = SyncRequest { revision: view.revision, ..request };
+    ledger.handle_sync_request(START, &Signed::sign(&ana, request)).unwrap();
+    assert_eq!(get_report(&mut ledger).readiness, readiness);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meshpay_base::Timestamp;
 use meshpay_protocol::ledger::{AccountView, Action, Proposal, ProposalRefusal};
-use meshpay_protocol::town::{Membership, PlannedChannel, Readiness};
+use meshpay_protocol::town::{Membership, PlannedChannel, Readiness, Role};
 use meshpay_protocol::{Amount, ChannelId, Engine, NodeKey, ProposalView, ReservationPhase, Store};
 use minicbor::{Decode, Encode};
 
@@ -14,8 +14,9 @@ use super::fill_level::ChannelFunds;
 use crate::api::{ApiError, MembershipView, PlannedChannelState, PlannedChannelView};
 
 const DAY_S: u64 = 24 * 60 * 60;
-/// The reported expiry of the money in a private channel, which has none.
-const NO_EXPIRY: Timestamp = Timestamp(u32::MAX as u64);
+/// The reported expiry of the money in a private channel or a channel with a vendor, which has none.
+/// It is a whole day, so that the report's rounding keeps it.
+pub const NO_EXPIRY: Timestamp = Timestamp(u32::MAX as u64 / DAY_S * DAY_S);
 
 #[derive(Debug, Default, Encode, Decode)]
 struct TownRecord {
@@ -88,15 +89,18 @@ impl Enrollment {
     }
 
     fn build_readiness(&self, engine: &Engine) -> Option<Readiness> {
-        let membership_digest = self.get_membership()?.to_digest();
+        let membership = self.get_membership()?;
+        let with_vendors = membership.channels.iter().filter(|it| it.peer_role == Role::Vendor);
+        let parties = with_vendors.flat_map(|it| it.opening.parties);
+        let peers = parties.filter(|party| party.key != self.own_key);
+        let vendor_channels = peers.filter_map(|it| engine.get_channel_with(it.key.to_address()));
         let open = engine.iter_reservations().filter(|it| it.phase == ReservationPhase::Open);
         let expiries = open.filter(|it| it.paid < it.capacity).map(|it| it.expiry);
-        let has_private_money = engine.iter_channels().any(|channel| {
-            channel.is_private && channel.is_usable() && channel.own_balance > Amount::ZERO
-        });
-        let expiry = expiries.chain(has_private_money.then_some(NO_EXPIRY)).max();
+        let mut direct = engine.iter_channels().filter(|it| it.is_private).chain(vendor_channels);
+        let has_direct_money = direct.any(|it| it.is_usable() && it.own_balance > Amount::ZERO);
+        let expiry = expiries.chain(has_direct_money.then_some(NO_EXPIRY)).max();
         Some(Readiness {
-            membership_digest,
+            membership_digest: membership.to_digest(),
             reserved_until: expiry.map(|time| Timestamp(time.0 - time.0 % DAY_S)),
             can_receive: (engine.iter_channels())
                 .any(|it| it.is_routable() && it.peer_balance > Amount::ZERO),
