@@ -14,6 +14,9 @@ funding lock, which closes the hub channel, or else that no proof can have been 
 Waiting on every hub channel was built first, and broke the lock bound in seed 6553100049. Only a close flag or the expiry lets a hub end the funding lock, so no other channel waits.
 Keeping the proof until the funder countersigns lost: an absent funder would hold a slot of the vendor's channel for good.
 
+A tester showed on real processes that the fix missed an image that the ledger exposes: that view reconciled the locks before the next commit marked the hub channels as old.
+The reconciliation now marks them first (`hub_whose_image_the_ledger_exposes_releases_no_paid_lock`).
+
 **Cost.** A hub that knows of a disk loss refunds a recovered lock of a closing hub channel only after its last hop has answered. That money could return only through the last hop anyway,
 but the lock bound does not count that exchange. A plain reboot waits no longer than before.
 

@@ -126,6 +126,8 @@ impl Relay {
         scope: &mut Scope<'_>,
         ids: &[ChannelId],
     ) -> BTreeSet<Address> {
+        // The input that leads here may just have exposed the store as old (H5c).
+        scope.channels.suspend_hub_channels_after_loss(scope.services);
         let is_open = |&(_, LockReference { channel: id, index }): &RankKey| {
             scope.channels.get(id).is_some_and(|channel| {
                 !channel.is_closed() && channel.peer_state().get_open_lock(index).is_some()

@@ -425,12 +425,16 @@ fn close_request_to_a_funder_without_a_record_starts_no_message_loop() {
 }
 
 /// The hub has dropped the proof (H6), so only its last hop can show that the lock is paid.
-#[test]
-fn restored_hub_releases_no_lock_that_its_ended_funding_lock_has_paid() {
+fn create_dropped_proof(has_image_with_lock: bool) -> World {
     let mut world = create_open();
     world.back_up(HUB);
     world.pay_through_hub(&FIRST_PATH, 10);
     world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+    if has_image_with_lock {
+        world.close_reservation(FUNDER, 0);
+        world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+        world.back_up(HUB);
+    }
     let is_delivered = |it: &Packet| !(it.receiver == FUNDER && it.is_channel_message());
     world.deliver_matching(is_delivered);
     world.close_reservation(FUNDER, 0);
@@ -440,7 +444,26 @@ fn restored_hub_releases_no_lock_that_its_ended_funding_lock_has_paid() {
     world.drop_packets();
     assert_eq!(world.get_status(0), Some(Status::Saved));
     assert_eq!(world.get_reservation(HUB, 0), None);
+    world
+}
 
+#[test]
+fn hub_whose_image_the_ledger_exposes_releases_no_paid_lock() {
+    let mut world = create_dropped_proof(true);
+    world.close_channel(HUB, 3, false);
+    world.exchange(HUB, 3);
+    [HUB, 3, HUB].into_iter().for_each(|node| world.sync_ledger(node));
+    world.restore(HUB);
+    world.drop_packets();
+    world.sync_ledger(HUB);
+    world.run_until_stable(|packet| !packet.involves(RELAY)).unwrap();
+    assert_eq!(count_open_hub_locks(&world), 1, "the hub has released a paid lock");
+    assert_eq!(world.assert_heals(), [-11, 0, 0, 11, 0]);
+}
+
+#[test]
+fn restored_hub_releases_no_lock_that_its_ended_funding_lock_has_paid() {
+    let mut world = create_dropped_proof(false);
     world.restore(HUB);
     world.run_until_stable(|packet| !packet.involves(RELAY)).unwrap();
     assert_eq!(count_open_hub_locks(&world), 1, "the hub has released a paid lock");
