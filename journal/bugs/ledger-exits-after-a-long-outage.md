@@ -53,3 +53,6 @@ And Raft refuses every write unless a majority has acknowledged a message of the
 **Cost.** `status` also fails between 400 and about 800 ms, where a failover is slow but can succeed.
 
 **Tests.** `followers_with_a_slow_link_that_passes_the_status_serve_without_the_leader` and `status_reports_a_round_trip_between_the_followers_with_which_neither_can_lead`.
+
+**A second tester** found that elections renewed the limit of 14 days, since a process took the steps of other leaders for a confirmed jump. It now counts them, so after another leader's confirmed jump, a process that had led before takes no step until its restart.
+A right clock also counted as unset while the ledger was a day ahead, which kept the option armed; that now takes a lag of 14 days. One fast clock at the leader still makes the ledger ignore the option, which is an open bug.

@@ -274,6 +274,34 @@ mod tests {
     }
 
     #[test]
+    fn elections_do_not_renew_the_limit_of_a_process() {
+        let limits = [(); 3].map(|()| StepLimit::new_at(false, create_reading(0, STORED_H)));
+        let (step_h, mut time_h) = (13 * 24, 0);
+        for limit in limits.iter().cycle().take(12) {
+            let reference_h = STORED_H + time_h + step_h;
+            let mut clock = start_term(limit, time_h, create_reading(0, reference_h));
+            time_h = read_hours(&mut clock, 0, reference_h).0;
+        }
+        assert_eq!(time_h, 3 * step_h);
+    }
+
+    #[test]
+    fn option_covers_no_failure_of_a_right_clock_that_the_ledger_is_ahead_of() {
+        let mut clock = start_clock(STORED_H - 72, true);
+        assert_eq!(read_hours(&mut clock, 0, STORED_H + 9600).0, 0);
+    }
+
+    #[test]
+    #[should_panic(expected = "the ledger stays at its old time")]
+    fn option_covers_the_time_of_the_majority_although_the_leaders_clock_is_fast() {
+        let reference_h = STORED_H + 480;
+        let system_time = Duration::from_hours(reference_h + 2);
+        let reading = Reading { system_time, ..create_reading(0, reference_h) };
+        let clock = start_term(&StepLimit::new_at(true, reading), 0, reading);
+        assert!(!clock.has_pending_jump(), "the ledger stays at its old time");
+    }
+
+    #[test]
     fn downtimes_during_which_the_process_runs_do_not_count_toward_the_limit() {
         let step_limit = start_clock(STORED_H, false).options.step_limit;
         for uptime_h in [240, 480, 720] {

@@ -64,12 +64,9 @@ impl StepLimit {
         }
     }
 
-    /// Starts a term at the `stored` time. A lead beyond the limit is a jump that another leader has taken.
+    /// Starts a term at the `stored` time. The steps of other leaders since this process's first term count too.
     pub(super) fn start_term(&self, stored: Duration, boot_time: Duration) {
-        let mut state = self.lock_state();
-        if state.baseline.is_none_or(|it| stored > it.get_time(boot_time) + MAX_CLOCK_JUMP) {
-            state.baseline = Some(SteadyTime { time: stored, boot_time });
-        }
+        self.lock_state().baseline.get_or_insert(SteadyTime { time: stored, boot_time });
     }
 
     /// Whether the ledger's `time` may step to the reference of `reading`. The steps since the baseline add up to
@@ -78,7 +75,8 @@ impl StepLimit {
         self.record_reading(reading);
         let (Reading { boot_time, reference, .. }, mut state) = (reading, self.lock_state());
         let baseline = state.baseline.map_or(time, |it| it.get_time(boot_time));
-        let was_unset = time > state.start_clock.get_time(boot_time) + MIN_UNSET_LAG;
+        // A right clock can be up to that far behind a ledger that has followed a fast one.
+        let was_unset = time > state.start_clock.get_time(boot_time) + MAX_CLOCK_JUMP;
         let confirmed = if was_unset { state.first_set_clock } else { Some(state.start_clock) };
         if reference <= time.min(baseline) + MAX_CLOCK_JUMP {
             return true;

@@ -47,7 +47,7 @@ impl Replica {
 
     /// Connects to every other member, and returns the ids of those that do not answer.
     pub async fn probe_replicas(self: &Arc<Self>) -> BTreeSet<ReplicaId> {
-        let probes = self.list_peers().into_iter().map(async |peer| {
+        let probes = self.list_peers().into_iter().map(|peer| async move {
             // A firewall can refuse new connections and keep the established ones.
             let peer = Peer { pool: Arc::default(), ..peer };
             (peer.id, peer.call::<Timestamp>(&Request::GetSystemTime, CALL_TIMEOUT).await.is_ok())
