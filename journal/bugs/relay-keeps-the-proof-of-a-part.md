@@ -15,6 +15,8 @@ and filed it all the same from that undropped lock. A payer also filed each proo
 It gains nothing, since M3c keeps the proof for as long as a part may be open. So only relays file, and that model is unchanged.
 
 **Cost.** At most one more filing for each lock that a relay has not dropped by day 30. No latency, and no change of a format.
+A tester found one more cost: if payer, payee and the second part's relay all lose their disks, the filing can charge the payer for a part that the payee has refunded, and that relay keeps it. Release 0.5 refunded both hops.
+The payer then loses no more than the amount that it had seen `saved`. The rule stays, since the loss that it prevents takes one disk and an absence.
 
 **Still open.** A relay drops the part in its next list once its incoming lock is paid (C4), so a busy channel loses the proof at once. Keeping it until the payee has confirmed the whole set needs a new operation.
 A payer that lies, or has lost its disk, can also abort the open part before the proof reaches the payee.

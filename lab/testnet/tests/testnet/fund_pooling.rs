@@ -140,6 +140,7 @@ fn nothing_moves_by_default_or_without_a_gateway_or_with_a_direct_connection() {
         [(RefillOptions::default(), true, false), (POOLING, false, false), (POOLING, true, true)]
     {
         let mut network = create_pooling_setup(options).start();
+        let initial_balances = list_balances(&mut network, DEPENDANT);
         for node in [DEPENDANT, RELATIVE, FRIEND] {
             network.set_ledger_reachable(node, is_online);
         }
@@ -148,9 +149,7 @@ fn nothing_moves_by_default_or_without_a_gateway_or_with_a_direct_connection() {
             false => network.advance_time(6 * HOUR),
         }
         let balances = list_balances(&mut network, DEPENDANT);
-        let phone_count =
-            balances.iter().filter(|it| **it == (NodeKind::Phone, DEPOSIT_CENTS)).count();
-        assert_eq!(phone_count, 2, "{options:?} {has_window}");
+        assert_eq!(balances, initial_balances, "{options:?} {has_window}");
     }
 }
 

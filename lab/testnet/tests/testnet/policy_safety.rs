@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use meshpay_node::api::{PastPurchase, Request};
-use meshpay_protocol::{Amount, ReservationPhase};
-use meshpay_testnet::{NodeIndex, Setup, TestNetwork};
+use meshpay_node::api::Request;
+use meshpay_protocol::Amount;
+use meshpay_testnet::{NodeIndex, TestNetwork};
 
-use crate::known_issues::{create_setup, get_channel, skip_time, try_payment};
+use crate::known_issues::{create_setup, get_channel, try_payment};
 use crate::uplink::{fund_account, open_window};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -150,36 +150,4 @@ fn no_pooling_step_makes_a_payable_vendor_unpayable() {
     }
     // The cases in which the phone has a channel with a running kiosk.
     assert_eq!(closed_count, 8);
-}
-
-/// A repeated preparation renews once, and keeps the old reservation if the new one cannot open.
-#[test]
-fn prepare_renews_a_reservation_that_would_expire_during_the_outage() {
-    let vendor = 2;
-    for (age, is_vendor_running, is_renewed) in
-        [(6 * DAY, true, true), (6 * DAY, false, false), (HOUR, true, false)]
-    {
-        let mut network = Setup::create_line(3).start();
-        let cents = network.prepare_reservation(PHONE, vendor);
-        let old_id = network.list_reservations(PHONE)[0].id;
-        skip_time(&mut network, age);
-        network.advance_time(MINUTE);
-        let payee = network.get_address(vendor);
-        if !is_vendor_running {
-            network.stop_node(vendor);
-        }
-        for _ in 0..2 {
-            let purchases = vec![PastPurchase { payee: payee.clone(), amount: Amount(300) }];
-            network.send_request(PHONE, Request::Prepare { purchases, is_dry_run: false }).unwrap();
-        }
-        network.advance_time(10 * MINUTE);
-        let mut views = network.list_reservations(PHONE);
-        views.retain(|view| view.phase == ReservationPhase::Open);
-        assert_eq!(views.iter().all(|view| view.id != old_id), is_renewed, "{views:?}");
-        assert_eq!(views.iter().map(|view| view.capacity.0).sum::<u64>(), cents, "{views:?}");
-        if is_vendor_running {
-            let end = network.get_now().wall + 10 * DAY;
-            assert!(views.iter().all(|view| view.expiry > end), "{views:?}");
-        }
-    }
 }

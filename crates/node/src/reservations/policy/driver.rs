@@ -1,7 +1,6 @@
 //! Connects the reservation policy with the rest of the node.
 
 mod messages;
-mod renewal;
 
 use std::time::Duration;
 
@@ -14,7 +13,6 @@ use meshpay_protocol::{
 };
 use meshpay_routing::Radio;
 
-use self::renewal::Renewal;
 use super::advertiser::Advertiser;
 use super::record::PolicyRecord;
 use super::yielding::RelayYields;
@@ -49,11 +47,8 @@ pub(crate) struct PolicyDriver {
     advert_requests: Vec<OutgoingControlMessage>,
     /// Whether a payment or a reservation has changed since the restorations were checked.
     are_restorations_due: bool,
-    /// The latest reservations that replace another one. The budget does not apply to them.
+    /// The latest reservations that replace a closed one. The budget does not apply to them.
     restored_ids: FifoMap<ReservationId, (), MAX_RESERVATION_COUNT>,
-    renewals: Vec<Renewal>,
-    /// Whether a reservation has changed since `renewals` were checked.
-    are_renewals_due: bool,
     store_at: Option<Instant>,
 }
 
@@ -80,8 +75,6 @@ impl PolicyDriver {
             advert_requests: Vec::new(),
             are_restorations_due: true,
             restored_ids: FifoMap::default(),
-            renewals: Vec::new(),
-            are_renewals_due: false,
             store_at: None,
         })
     }
@@ -91,7 +84,7 @@ impl PolicyDriver {
             self.policy.get_plan_deadline(),
             self.policy.record.directory.get_next_deadline(),
             self.get_restoration_deadline(),
-            (self.are_renewals_due || !self.advert_requests.is_empty()).then_some(Instant(0)),
+            (!self.advert_requests.is_empty()).then_some(Instant(0)),
             self.store_at,
         ];
         deadlines.into_iter().flatten().min()
@@ -154,10 +147,9 @@ impl PolicyDriver {
             }
             self.store_policy_record(engine);
         }
-        let mut rows = plan.reservations.into_iter().map(|(planned, _)| planned).collect();
-        self.renew_reservations(engine, reservations, context, &funds, &mut rows, is_dry_run);
+        let reservations = plan.reservations.into_iter().map(|(planned, _)| planned).collect();
         Ok(Preparation {
-            reservations: rows,
+            reservations,
             budget: plan.budget,
             vendor_budget: plan.vendor_budget,
             room,
@@ -233,7 +225,6 @@ impl PolicyDriver {
     pub fn observe_reservation(&mut self, engine: &Engine, now: Now, view: &ReservationView) {
         if view.is_outgoing {
             self.are_restorations_due = true;
-            self.are_renewals_due = !self.renewals.is_empty();
             self.policy.handle_reservation((now.monotonic, engine.get_time(now)), view);
         } else {
             self.policy.record.directory.schedule_flush(now.monotonic);
@@ -273,9 +264,6 @@ impl PolicyDriver {
         let (instant, time) = context.get_times(engine);
         let is_due = |deadline: Option<Instant>| deadline.is_some_and(|due_at| due_at <= instant);
 
-        if self.are_renewals_due {
-            self.finish_renewals(engine, reservations, context);
-        }
         if is_due(self.get_restoration_deadline()) {
             self.restore_reservations(engine, reservations, context);
         }

@@ -1,8 +1,25 @@
 //! Reservations that cannot pay when they are needed.
 
+use meshpay_node::api::{PastPurchase, Request};
+
 use super::*;
 
 const PAYER: NodeIndex = 0;
+
+#[test]
+#[should_panic(expected = "every reservation expires within 10 days")]
+fn prepare_renews_a_reservation_that_would_expire_during_the_outage() {
+    let vendor = 2;
+    let mut network = Setup::create_line(3).start();
+    network.prepare_reservation(PAYER, vendor);
+    skip_time(&mut network, 6 * DAY);
+    network.advance_time(MINUTE);
+    let purchases = vec![PastPurchase { payee: network.get_address(vendor), amount: Amount(300) }];
+    network.send_request(PAYER, Request::Prepare { purchases, is_dry_run: false }).unwrap();
+    network.advance_time(10 * MINUTE);
+    let expiry = network.list_reservations(PAYER).iter().map(|view| view.expiry).max().unwrap();
+    assert!(expiry > network.get_now().wall + 10 * DAY, "every reservation expires within 10 days");
+}
 
 #[test]
 #[should_panic(expected = "the rebooted vendor refuses the reservation")]
