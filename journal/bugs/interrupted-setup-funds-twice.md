@@ -17,3 +17,5 @@ A run stores the names of new ends before its first credit, since an end without
 **Cost.** One hash for each pair of a wallet and an account with such a credit, which includes those of `ledger fund`; not measured. One more write of each new member.
 
 **Tests.** `tests/wallet/ledger/interrupted_setup.rs` kills a run after each of its requests, and repeats it unchanged, without the homes, and with other kiosks.
+
+**Open.** The filter of keyless duplicates also hides a real member that has a used name, no account and no sync yet (`unused_member_of_another_roster_is_listed_beside_its_namesake`). Telling them apart needs a mark on the records of an unfinished setup.

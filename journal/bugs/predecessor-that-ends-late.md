@@ -31,3 +31,6 @@ A forced run with an unknown name first waits for a recipient that lists it.
 Those records equal the ones of weeks 2, 3 and 4 under other names.
 
 **Tests.** `no_command_pays_a_recipient_again_under_a_mistyped_name` runs random sequences of slow, failed, recovered and lost payments, with unverified histories and `--force`. The directed tests are in `tests/wallet/cli/agency/predecessors.rs`.
+
+**A third tester** found that a predecessor's later payment of another amount still dated it for a recipient, so a mistyped rerun repeated a lost payment. Only a payment of the row's amount does so now.
+The search for a lost predecessor also gave up after 20 absent recipients, and a real run now asks them all. The sequence test has one amount for each name, so both have directed tests.

@@ -67,8 +67,9 @@ pub async fn find_lost_predecessors<C: WalletClient>(
     let mut answers = stream::iter(recipients)
         .map(async |it| (it.key, client.list_payee_records(it.key, options.timeout).await))
         .buffer_unordered(options.parallel_count.into());
+    // A run waits for each absent recipient anyway, so only a dry run gives up.
     let mut failure_count = 0;
-    while failure_count < MAX_FAILURE_COUNT
+    while (!options.is_dry_run || failure_count < MAX_FAILURE_COUNT)
         && repeats.find_unknown_predecessor(&options.after).is_some()
         && let Some((payee, answer)) = answers.next().await
     {

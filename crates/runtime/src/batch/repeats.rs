@@ -96,7 +96,8 @@ impl Repeats {
     /// latest deadline first. A lost payment of another amount counts if a spelling variant of `batch` made it.
     ///
     /// A predecessor accounts for its own payments, and for those whose deadline precedes the earliest
-    /// possible start of its first attempt. A retry can be later than the next batch.
+    /// possible start of its first attempt, if that has the row's amount. A retry can be later than the next batch,
+    /// and the check of a row with another amount has ignored those payments.
     pub fn list_unconfirmed_records<'r>(
         &self,
         recipient: &Recipient,
@@ -114,7 +115,8 @@ impl Repeats {
         }
         let has_lost_start = records.iter().any(|record| is_lost(record) && is_named(record));
         let is_first_attempt = |record: &&PayeeRecord| {
-            predecessors.iter().any(|name| name.is_first_id(recipient.key, record.id))
+            record.amount_cents == Some(recipient.amount_cents)
+                && predecessors.iter().any(|name| name.is_first_id(recipient.key, record.id))
         };
         let deadlines = records.iter().filter(is_first_attempt).filter_map(|it| it.deadline);
         let start = deadlines.max().map(|deadline| deadline.saturating_sub(MAX_TIMEOUT.as_secs()));
@@ -288,6 +290,22 @@ mod tests {
                 repeats.list_unconfirmed_records(&recipient, &records, &mistyped, predecessors);
             assert_eq!(!unconfirmed.is_empty(), is_refused, "after {failure_count} failures");
         }
+    }
+
+    #[test]
+    fn later_payment_of_a_predecessor_with_another_amount_accounts_for_no_other_batch() {
+        let (key, names) = (NodeKey([1; 32]), ["week 1", "week 2", "weak 2"]);
+        let [first, second, mistyped] = names.map(|name| name.parse::<BatchName>().unwrap());
+        let recipient = Recipient { name: "".into(), address: "".into(), key, amount_cents: 5 };
+        let records = [(&second, 5, 10), (&first, 7, 12)].map(|(name, cents, day)| PayeeRecord {
+            id: name.derive_ids(key, 0)[0],
+            amount_cents: Some(cents),
+            deadline: Some(day * 86_400),
+        });
+        let repeats = Repeats::find(&HashMap::new(), &[], &[], HistoryState::Lost);
+        let unconfirmed =
+            repeats.list_unconfirmed_records(&recipient, &records, &mistyped, &[first]);
+        assert_eq!(Vec::from_iter(unconfirmed.iter().map(|it| it.id)), [records[0].id]);
     }
 
     #[test]

@@ -12,7 +12,6 @@ use crate::uplink::{fund_account, open_window};
 const SECOND: Duration = Duration::from_secs(1);
 const MINUTE: Duration = Duration::from_secs(60);
 const HOUR: Duration = Duration::from_secs(3600);
-const DAY: Duration = Duration::from_secs(86_400);
 const PHONE: NodeIndex = 0;
 const RELATIVE: NodeIndex = 1;
 const KIOSK: NodeIndex = 2;

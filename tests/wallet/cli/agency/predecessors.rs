@@ -103,6 +103,24 @@ fn forced_run_after_a_loss_needs_a_predecessor_that_a_recipient_lists() {
 }
 
 #[test]
+#[ignore = "slow"]
+fn absent_recipients_do_not_hide_the_one_that_lists_a_lost_predecessor() {
+    let mut agency = Agency::start();
+    agency.write_list("address,amount\n{0},10\n");
+    agency.run("Week 1", &[]).expect_code(0);
+    agency.erase_history();
+    let contact: Contact = agency.network.nodes[2].get_address().parse().unwrap();
+    let absent_rows = String::from_iter((1..=40).map(|seed| {
+        let key = meshpay_protocol::Identity::from_seed(&[seed; 32]).key();
+        format!("{},0.01\n", Contact { key, ..contact.clone() })
+    }));
+    agency.write_list(&format!("address,amount\n{absent_rows}{{0}},10\n"));
+    let run = agency.run("Week 2", &["--after=Week 1", "--force", "--timeout=5"]);
+    assert_ne!(run.code, Some(1), "{}", run.stderr);
+    agency.expect_received([2001, 1]);
+}
+
+#[test]
 fn resumed_predecessor_does_not_account_for_a_new_member_without_a_sync() {
     let mut agency = Agency::start();
     agency.write_list("address,amount\n{2},10\n");
