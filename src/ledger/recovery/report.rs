@@ -42,7 +42,10 @@ pub fn format_status(status: &RecoveryStatus) -> String {
             it.account, it.reported, it.computed
         )
     });
-    add_list("Balances to check against the books (`ledger fund`, `enter`):", mismatches.collect());
+    add_list(
+        "Balances to check against the books, apart from lost rosters (`ledger fund`, `enter`):",
+        mismatches.collect(),
+    );
     let title = match status.is_recovering {
         true => {
             "Statements that `end` adopts unless they contradict (`reject` one from a second ledger):"
@@ -51,7 +54,7 @@ pub fn format_status(status: &RecoveryStatus) -> String {
     };
     add_list(title, status.statements.iter().map(format_statement).collect());
     add_list(
-        "Debts, which each later credit repays (`ledger fund`, `ledger correct --add`):",
+        "Debts, which each later credit repays (first repeat each lost roster; `ledger fund` only what the books show):",
         status.debts.iter().map(|debt| format!("{} owes {}", debt.account, debt.amount)).collect(),
     );
     add_list(

@@ -319,10 +319,16 @@ impl Grants {
         if let Some(earlier) =
             self.find_first_channel(&opening).filter(|_| !self.is_planned(&opening))
         {
+            let recovery_step = match self.recovered_channels.contains(&earlier.to_channel_id()) {
+                true => {
+                    ". If the ledger has lost this roster, then credit both deposits with `ledger fund`"
+                }
+                false => "",
+            };
             ensure!(
                 self.is_from_roster(earlier),
                 "{name:?} and {peer:?} have opened channel {} themselves, and a roster opens only \
-                 a pair's first channel; remove that peer and its deposits from the row",
+                 a pair's first channel; remove that peer and its deposits from the row{recovery_step}",
                 earlier.to_channel_id()
             );
             ensure!(

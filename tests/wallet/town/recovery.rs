@@ -100,3 +100,21 @@ fn restored_wallet_finds_its_account_after_a_recovery() {
     let balance = ana.run(&["balance"]).expect_code(0).stdout;
     assert!(!balance.contains("no account"), "{balance}");
 }
+
+#[test]
+fn remedies_for_a_lost_roster_with_a_replaced_channel_keep_its_money() {
+    let mut town = Town::start_ledger();
+    town.add_kiosk("market", &[]);
+    town.add_phone("ana", &["market"]);
+    let backup = back_up_ledger(&mut town.network, "old");
+    town.network.start_ledger();
+    town.run_setup(PLANNED_ROWS).expect_code(0);
+    town.nodes["ana"].run_json(&["channel", "open", &town.nodes["market"].get_address(), "30.00"]);
+    town.sync_until_funded(3000);
+    restore_old_database(&mut town.network, &backup);
+    wait_for_statement(&town);
+    run_recovery_command(&town, &["end", "--only-ledger", "--without-unheard"]);
+    let status = town.network.run_ledger_command(&["recovery", "status"]);
+    assert_contains(&status.stdout, "first repeat each lost roster");
+    town.run_setup(PLANNED_ROWS).expect_error(1, "then credit both deposits with `ledger fund`");
+}

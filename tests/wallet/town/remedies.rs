@@ -184,6 +184,17 @@ fn only_the_kind_phone_turns_a_vendor_into_a_resident() {
 }
 
 #[test]
+#[should_panic(expected = "the old roster has undone the demotion")]
+fn repeat_of_the_first_roster_keeps_a_later_demotion() {
+    let (town, first_rows) = (start_pair(), "ana,vendor,market,50,20,5");
+    town.run_setup(first_rows).expect_code(0);
+    town.run_setup_with_options("ana,phone,market,50,20,", &["--demote-vendors"]).expect_code(0);
+    town.run_setup(first_rows).expect_code(0);
+    let membership = town.nodes["ana"].run_json(&["town", "join", "--dry-run"]);
+    assert_eq!(membership["role"], "resident", "the old roster has undone the demotion");
+}
+
+#[test]
 fn repeat_of_the_first_roster_keeps_a_later_role_and_its_takings() {
     let (town, first_rows) = (start_pair(), "ana,phone,market,50,20");
     town.run_setup(first_rows).expect_code(0);

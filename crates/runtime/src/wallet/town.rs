@@ -27,7 +27,8 @@ impl Wallet {
             (offered.iter().map(|it| it.own_deposit).sum::<Amount>(), view.account_balance);
         if deposits > balance {
             let message = format!(
-                "the channels take {deposits}, but the account holds {balance}; ask the ledger's operator to fund it"
+                "the channels take {deposits}, but the account holds {balance}. The roster has already credited \
+                 these deposits, so close the channel that holds them, or pay the rest in at the ledger's operator"
             );
             return Err(ErrorBody::new(ErrorCode::Conflict, message));
         }
