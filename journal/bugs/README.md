@@ -245,11 +245,14 @@
 - [`town plan` wrote a roster that `ledger setup` refuses](plan-above-the-channel-limit.md)
 - [An open plan kept a saved name's former address](plan-kept-a-former-address.md)
 - [A preparation silently omitted a named vendor](plan-omits-named-vendor.md)
+- [Pooling stranded a phone's money](pooling-strands-money.md)
 - [An embedded node could not start again on its own port](port-held-by-a-child-process.md)
 - [A predecessor that ended late let a mistyped batch pay again](predecessor-that-ends-late.md)
 - [`prepare` waits in vain beside a channel without a route](preparation-beside-a-channel-without-a-route.md)
 - [A preparation added nothing beside a small reservation that was opening](preparation-beside-a-small-opening-reservation.md)
 - [`prepare` asked for the file that it was given](prepare-asks-for-its-file.md)
+- [Open: `prepare` renews no reservation](prepare-renews-nothing.md)
+- [The wallet could not scan its own printed code](printed-qr-code-is-inverted.md)
 - [`town check` counted any private channel as preparation](private-channel-without-money.md)
 - [A restored relay released a paid lock on a channel that returned as closed](proof-for-a-channel-that-returns-closed.md)
 - [A saved payment was refunded after a restore of the ledger and a relay](proof-lost-by-ledger-and-relay.md)
@@ -278,6 +281,7 @@
 - [A payee released the lock of a payment that it showed as paid (V15)](receipt-before-its-lock.md)
 - [A test's set-up raced a receipt](receipt-before-the-cut.md)
 - [A restored vendor's paid invoice stays unknown after the reservation's close](receipt-of-a-closed-reservation.md)
+- [A receipt could name any amount](receipt-with-any-amount.md)
 - [New records had the format version of 0.3](record-version-4.md)
 - [A recovery command that took effect exited with 1](recovery-command-delivered-twice.md)
 - [A recovery named the wrong time for the operator's books](recovery-names-the-time-of-detection.md)
@@ -300,10 +304,11 @@
 - [A refusal advised `--force` and omitted the equal payment](refusal-hid-equal-payment.md)
 - [A refusal names the fee of another amount](refusal-with-another-fee.md)
 - [A kiosk that refused every payment was not named](refusals-since-the-start.md)
-- [Open: a refused name change takes effect](refused-name-change-takes-effect.md)
+- [A refused name change took effect](refused-name-change-takes-effect.md)
 - [A refused refill took effect after a restore (D1b)](refused-refill-of-a-backup.md)
 - [A rejected withdrawal took effect later](rejected-withdrawal-takes-effect-later.md)
 - [One rejected action kept a kiosk from accepting channels](rejection-blocks-proposals.md)
+- [A part was refunded although a relay held the proof that pays it](relay-keeps-the-proof-of-a-part.md)
 - [A relay that lost its store was never paid](relay-loses-proof.md)
 - [A relay refunded a lock whose next channel was void, and paid it later](relay-refunded-a-void-lock.md)
 - [A quoted payment failed beside a channel without a route](release-after-a-search-without-time.md)
@@ -312,6 +317,7 @@
 - [A lock paid although its receiver had released it before a restore](release-lost-by-a-restore.md)
 - [Open: one cancelled sale closes the customer's hub reservation](released-commit-closes-a-hub-reservation.md)
 - [A reload of the page was reported as a restart](reload-reported-as-restart.md)
+- [Three printed remedies created or dropped a roster's money](remedies-that-credit-twice.md)
 - [A repeat was refused, or cancelled another payment of its sale](repeat-of-replacement.md)
 - [A repeated request used up a later quote](repeat-used-up-quote.md)
 - [A repeated close paid a lock that the lost close had refunded](repeated-close-changed-a-decision.md)
@@ -335,6 +341,7 @@
 - [A reservation stayed open while its last hop closed](reservation-on-closing-last-hop.md)
 - [A failed payment closed prepared reservations for good](reservation-restoration.md)
 - [A test took an automatic reservation for a stuck lock](reservation-taken-for-a-stuck-lock.md)
+- [A wallet reserved through a phone that was off](reservation-toward-an-absent-peer.md)
 - [The Channels tab counted spent money as reserved](reserved-amount-of-a-channel.md)
 - [A restart forgot an answer that had arrived](restart-forgets-an-answer.md)
 - [A restore from files was not detected](restore-from-files-undetected.md)

@@ -1,6 +1,7 @@
 # Measurements
 
 - [What congested links carry, on slow radios and in a burst](congested-links.md)
+- [What the first fixes after 0.5 cost](cost-of-the-fixes-after-0-5.md)
 - [What the fixes after 0.3 cost in three towns](cost-of-the-fixes.md)
 - [What the redesign after 0.4 cost in eight towns](cost-of-the-redesign.md)
 - [Figures of the commits before release 0.5](figures-before-0-5.md)
