@@ -15,3 +15,4 @@
 **Tests.** `remedies_for_a_lost_roster_with_a_replaced_channel_keep_its_money`, and the refusal in `tests/wallet/town/join.rs`.
 
 **Open.** The same tester found that an old roster undoes a demotion (`repeat_of_the_first_roster_keeps_a_later_demotion`). Rosters have no order, so the ledger cannot tell that from a promotion.
+Another tester found that the new refusal of `town join` claims the credit also while the ledger has lost the roster (`refusal_of_a_join_claims_no_credit_that_the_ledger_has_lost`).

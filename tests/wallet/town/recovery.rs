@@ -118,3 +118,19 @@ fn remedies_for_a_lost_roster_with_a_replaced_channel_keep_its_money() {
     assert_contains(&status.stdout, "first repeat each lost roster");
     town.run_setup(PLANNED_ROWS).expect_error(1, "then credit both deposits with `ledger fund`");
 }
+
+#[test]
+#[should_panic(expected = "has already credited")]
+fn refusal_of_a_join_claims_no_credit_that_the_ledger_has_lost() {
+    let mut town = Town::start_ledger();
+    town.add_kiosk("market", &[]);
+    town.add_phone("ana", &["market"]);
+    let backup = back_up_ledger(&mut town.network, "old");
+    town.network.start_ledger();
+    town.run_setup(PLANNED_ROWS).expect_code(0);
+    town.nodes["ana"].run_json(&["town", "join", "--dry-run"]);
+    restore_old_database(&mut town.network, &backup);
+    run_recovery_command(&town, &["end", "--only-ledger", "--without-unheard"]);
+    let refusal = town.nodes["ana"].run(&["town", "join", "--deposit=50.00"]).stderr;
+    assert!(!refusal.contains("has already credited"), "{refusal}");
+}

@@ -102,9 +102,8 @@ fn forced_run_after_a_loss_needs_a_predecessor_that_a_recipient_lists() {
     agency.expect_received([2001, 1001]);
 }
 
-#[test]
-#[ignore = "slow"]
-fn absent_recipients_do_not_hide_the_one_that_lists_a_lost_predecessor() {
+/// The wallet has lost "Week 1", and the list starts with 40 absent recipients.
+fn create_lost_predecessor_behind_absent_recipients() -> Agency {
     let mut agency = Agency::start();
     agency.write_list("address,amount\n{0},10\n");
     agency.run("Week 1", &[]).expect_code(0);
@@ -115,6 +114,23 @@ fn absent_recipients_do_not_hide_the_one_that_lists_a_lost_predecessor() {
         format!("{},0.01\n", Contact { key, ..contact.clone() })
     }));
     agency.write_list(&format!("address,amount\n{absent_rows}{{0}},10\n"));
+    agency
+}
+
+#[test]
+#[ignore = "slow"]
+#[should_panic(expected = "names no batch or payment")]
+fn dry_run_does_not_reject_a_lost_predecessor_behind_absent_recipients() {
+    let agency = create_lost_predecessor_behind_absent_recipients();
+    let run = agency
+        .run("Week 2", &["--after=Week 1", "--force", "--timeout=5", "--parallel=10", "--dry-run"]);
+    assert_ne!(run.code, Some(1), "{}", run.stderr);
+}
+
+#[test]
+#[ignore = "slow"]
+fn absent_recipients_do_not_hide_the_one_that_lists_a_lost_predecessor() {
+    let agency = create_lost_predecessor_behind_absent_recipients();
     let run = agency.run("Week 2", &["--after=Week 1", "--force", "--timeout=5"]);
     assert_ne!(run.code, Some(1), "{}", run.stderr);
     agency.expect_received([2001, 1]);
