@@ -23,5 +23,6 @@
 - [Measurements of release 0.3.0](release-measurements.md)
 - [1,000 reservations at once](reservation-bursts.md)
 - [The simulator's speed](simulator-speed.md)
+- [The storm's ten days at full size](ten-days-at-full-size.md)
 - [The simulator's speed, and twelve short towns after uplinks and refills](uplinks-and-refills-in-short-towns.md)
 - [Where the time of a counter payment goes](where-the-time-goes.md)
