@@ -32,6 +32,8 @@ const FORWARDING_POLL_INTERVALS: [Duration; 2] =
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(15);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(600);
 const MAX_KIOSK_RETRY_INTERVAL: Duration = Duration::from_secs(60);
+/// The age up to which a request that has not reached the ledger is sent again instead of a new one.
+const MAX_RESEND_AGE: Duration = Duration::from_secs(3600);
 /// How long a sync through a gateway waits for a direct one that has just started.
 const DIRECT_HEAD_START: Duration = Duration::from_secs(1);
 /// The least age of its last view at which a kiosk syncs at the start of a gateway's window, and later in it.
@@ -53,6 +55,10 @@ pub(crate) enum SyncResult {
 struct RunningSync {
     ticket: SyncTicket,
     started_at: Instant,
+    /// The request of a direct sync, unless the ledger would reject its second delivery.
+    resendable_request: Option<Box<Signed<SyncRequest>>>,
+    /// Whether the request was signed for an earlier attempt.
+    is_resent: bool,
     requests: IncludedRequests,
     sequence: Option<u64>,
     /// The recovery for which the sync has a report.
@@ -72,6 +78,8 @@ pub(crate) struct LedgerSync {
     /// Whether the node had a key to seal its syncs for when a direct sync last failed. Only then does it use a gateway (U1).
     has_ledger_key: bool,
     direct: Option<RunningSync>,
+    /// The last direct sync, if it has not reached the ledger and no view has arrived since.
+    undelivered: Option<RunningSync>,
     next_at: Instant,
     earliest_at: Instant,
     failure_count: u32,
@@ -121,6 +129,7 @@ impl LedgerSync {
             is_online: None,
             has_ledger_key: false,
             direct: None,
+            undelivered: None,
             next_at: now,
             earliest_at: now,
             failure_count: 0,
@@ -260,11 +269,31 @@ impl LedgerSync {
         if self.direct.is_some() || now < self.next_at {
             return None;
         }
-        let (request, running) = self.sign_sync(engine, enrollment, now);
+        let (request, running) = self.take_resendable_sync(now).unwrap_or_else(|| {
+            let (request, running) = self.sign_sync(engine, enrollment, now);
+            let is_resendable = !request.body.actions.iter().any(Action::changes_proposal);
+            let resendable_request = is_resendable.then(|| Box::new(request.clone()));
+            (Box::new(request), RunningSync { resendable_request, ..running })
+        });
         self.direct = Some(running);
         self.earliest_at = now + MIN_INTERVAL;
         self.next_at = now + MAX_RETRY_INTERVAL;
-        Some(Box::new(request))
+        Some(request)
+    }
+
+    /// Returns the undelivered sync for another attempt, unless it is old or a sync was requested after it.
+    ///
+    /// A retry in an outage thus builds and signs nothing. The ticket keeps its age, so the engine treats the answer
+    /// like that to a request that a gateway has held (U4).
+    fn take_resendable_sync(
+        &mut self,
+        now: Instant,
+    ) -> Option<(Box<Signed<SyncRequest>>, RunningSync)> {
+        let sync = self.undelivered.take().filter(|sync| {
+            sync.demand_count == self.demand_count && sync.ticket.get_age(now) < MAX_RESEND_AGE
+        })?;
+        let request = sync.resendable_request.clone()?;
+        Some((request, RunningSync { started_at: now, is_resent: true, ..sync }))
     }
 
     /// Applies the driver's `answer`. If the node `has_link`, the requests of a failed sync wait for a gateway.
@@ -279,6 +308,8 @@ impl LedgerSync {
         let Some(sync) = self.direct.take() else { return Ok(SyncResult::Unanswered) };
         let now = context.now.monotonic;
         self.is_online = Some(answer.is_ok());
+        let is_undelivered =
+            matches!(answer, Err(SyncError::NotApplied(_) | SyncError::NotConfigured));
         let (result, error) = match answer {
             Ok(signed) => self.apply_view(engine, enrollment, context, &sync, &signed)?,
             Err(error) => (SyncResult::Unanswered, Some(error.into())),
@@ -286,8 +317,9 @@ impl LedgerSync {
         self.is_online = Some(result != SyncResult::Unanswered);
         let Some(mut error) = error else {
             self.failure_count = 0;
-            // A superseded view has decided nothing.
-            let interval = if result == SyncResult::Applied { self.interval } else { MIN_INTERVAL };
+            // A superseded view has decided nothing, and a resent request may lack the latest filings.
+            let is_complete = result == SyncResult::Applied && !sync.is_resent;
+            let interval = if is_complete { self.interval } else { MIN_INTERVAL };
             self.next_at = self.next_at.min(now + interval);
             return Ok(result);
         };
@@ -307,6 +339,7 @@ impl LedgerSync {
             .next_at
             .min(now + compute_backoff(self.failure_count).min(self.max_retry_interval));
         self.failure_count += 1;
+        self.undelivered = is_undelivered.then_some(sync);
         let is_stale = engine.iter_channels().next().is_some()
             && engine.estimate_view_age(context.now) >= MAX_VIEW_AGE;
         if self.forward_at.is_none()
@@ -432,6 +465,8 @@ impl LedgerSync {
         let running = RunningSync {
             ticket,
             started_at: now,
+            resendable_request: None,
+            is_resent: false,
             requests,
             sequence: request.body.sequence,
             reported_epoch: request.body.report.map(|report| report.epoch),
@@ -449,6 +484,7 @@ impl LedgerSync {
         sync: &RunningSync,
         signed: &Signed<AccountView>,
     ) -> Result<(SyncResult, Option<ApiError>), StoreError> {
+        self.undelivered = None;
         let error = match engine.handle_account_view(context, &sync.ticket, signed) {
             // The signer is only the certifier of the node's channels (S9f).
             Ok(()) if sync.ticket.is_forwarded && engine.get_ledger_key().is_none() => {

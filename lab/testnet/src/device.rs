@@ -34,6 +34,8 @@ pub(crate) struct Device {
     pub boot_count: u32,
     pub is_ledger_reachable: bool,
     pub ledger_round_trip: std::time::Duration,
+    /// The nonces of the direct syncs, in their order.
+    pub sync_nonces: Vec<meshpay_protocol::ledger::SyncNonce>,
     pub forwarder: crate::gateway::Forwarder,
     /// Whether the node drops the packets that it has acknowledged, as with a full queue.
     pub is_overloaded: bool,

@@ -114,6 +114,11 @@ impl TestNetwork {
         self.link_byte_counts.get(&sort_ends(ends)).copied().unwrap_or(0)
     }
 
+    /// Returns the nonce of each direct sync that `node` has started.
+    pub fn get_sync_nonces(&self, node: NodeIndex) -> &[meshpay_protocol::ledger::SyncNonce] {
+        &self.devices[node].sync_nonces
+    }
+
     pub fn get_now(&self) -> Now {
         Now { monotonic: self.time, wall: START_TIME + (self.time - Instant(0)) }
     }
@@ -414,6 +419,7 @@ impl TestNetwork {
                     self.schedule_event(COMMIT_DURATION, node, Event::Commit(batch));
                 }
                 Output::Ledger(request) => {
+                    self.devices[node].sync_nonces.push(request.body.nonce);
                     let round_trip = self.devices[node].ledger_round_trip;
                     self.schedule_event(round_trip, node, Event::LedgerRequest(request));
                 }

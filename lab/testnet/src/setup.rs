@@ -84,6 +84,7 @@ impl Setup {
             ledger_round_trip: LEDGER_ROUND_TRIP,
             forwarder: Default::default(),
             is_overloaded: false,
+            sync_nonces: Vec::new(),
             is_radio_off: false,
         });
         let mut network = TestNetwork::new(devices.collect(), ledger);

@@ -11,6 +11,7 @@ mod key_queries;
 mod known_issues;
 mod ledger_recovery;
 mod lock_slots;
+mod offline_retries;
 mod policy_safety;
 mod power;
 mod private_channels;
