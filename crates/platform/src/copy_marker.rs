@@ -48,6 +48,24 @@ impl CopyMarkerFile {
         Ok(())
     }
 
+    /// Returns whether a rename keeps the marker's digest, which takes a birth time.
+    pub fn is_renamable(&self) -> bool {
+        fs::metadata(&self.path).is_ok_and(|metadata| metadata.created().is_ok())
+    }
+
+    /// Renames the marker after `number`, without a sync. The guarded file must already record `number`.
+    /// Returns `false` if the marker needs a replacement: it is missing, has another digest, or has a hard
+    /// link that could bring its old name back.
+    pub fn try_rename(&mut self, number: u64) -> io::Result<bool> {
+        let path = self.markers.build_path(number);
+        let metadata = match fs::rename(&self.path, &path).and_then(|()| fs::metadata(&path)) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(false),
+            result => result?,
+        };
+        (self.path, self.id.number) = (path, number);
+        Ok(metadata.nlink() == 1 && hash_metadata(&metadata) == self.id.digest)
+    }
+
     /// Removes the other markers of the guarded file, durably.
     pub fn remove_others(&self) -> io::Result<()> {
         for (marker, metadata) in self.markers.list_markers()? {
@@ -104,13 +122,13 @@ impl CopyMarkers {
         self.sync_name(number)
     }
 
-    /// Replaces the markers with a new one, whose id `record_id` must write durably to the guarded file. After a
+    /// Replaces the markers and returns the new one, whose id `record_id` must write durably to the guarded file. After a
     /// crash at any step, a current file is still current. For the first marker, `record_id` runs twice.
     pub fn replace_marker<E>(
         &self,
         mut record_id: impl FnMut(CopyMarkerId) -> Result<(), E>,
         wrap_error: impl Fn(io::Error) -> E,
-    ) -> Result<(), E> {
+    ) -> Result<CopyMarkerFile, E> {
         let last_number = self.find_last_number().map_err(&wrap_error)?;
         if last_number == 0 {
             // Marker 1 would make a guarded file without an id a copy. The file may already record marker 0.
@@ -120,7 +138,13 @@ impl CopyMarkers {
         }
         let marker = self.create_marker(last_number + 1).map_err(&wrap_error)?;
         record_id(marker.id)?;
-        marker.remove_others().map_err(wrap_error)
+        marker.remove_others().map_err(wrap_error)?;
+        Ok(marker)
+    }
+
+    /// Makes the renames of [`CopyMarkerFile::try_rename`] durable.
+    pub fn sync_names(&self) -> io::Result<()> {
+        sync_parent_directory(&self.build_path(0))
     }
 
     fn build_path(&self, number: u64) -> PathBuf {

@@ -1,8 +1,9 @@
 //! Tells the channel list and the store that a node wrote last from copies, which may lack later changes (S9).
 //!
-//! Each has a copy marker in the home. Every write of the list replaces that of the list. That of the store is
-//! replaced by a boot, a stop and each batch that needs it, before the batch has any effect, and shortly after any other batch.
+//! Each has a copy marker in the home. Every write of the list replaces that of the list. [`MarkedStore`] maintains
+//! that of the store.
 
+mod marked_store;
 #[cfg(test)]
 mod tests;
 
@@ -12,6 +13,7 @@ use meshpay_platform::copy_marker::CopyMarkers;
 use meshpay_protocol::ledger::{ChannelList, LedgerStatus, Outcome};
 use meshpay_protocol::{CopyMarkerId, NodeKey, WriteBatch};
 
+pub(crate) use self::marked_store::MarkedStore;
 use crate::files::{read_bytes, write_durably};
 use crate::list_owner::{clear_unverified_balance, has_other_owner};
 use crate::runtime::Fault;
@@ -130,7 +132,7 @@ fn void_foreign_channels(list: &mut ChannelList) {
 /// Replaces the channel list, durably. After a crash at any step, the list matches its copy marker.
 pub(crate) fn save_channel_list(home: &Home, list: &ChannelList) -> Result<(), HomeError> {
     let wrap_error = |cause| HomeError::wrap_io(home.get_directory())(cause);
-    home.get_list_markers().replace_marker(|id| write_list(home, list, id), wrap_error)
+    home.get_list_markers().replace_marker(|id| write_list(home, list, id), wrap_error).map(drop)
 }
 
 /// Marks `store` for the next boot if it is a copy. `list` is the result of [`load_channel_list`].
@@ -152,27 +154,4 @@ pub(crate) fn detect_store_copy(
         store.commit(&batch).map_err(|error| Fault::from_database_error(home, error))?;
     }
     Ok(())
-}
-
-/// Makes `batch` durable, with the copy markers that it needs.
-pub(crate) fn commit_batch(
-    home: &Home,
-    store: &RedbStore,
-    mut batch: WriteBatch,
-) -> Result<(), Fault> {
-    if let Some(channel_list) = &batch.channel_list {
-        save_channel_list(home, channel_list)?;
-    }
-    let commit_records = |batch: &WriteBatch| {
-        store.commit(batch).map_err(|error| Fault::from_database_error(home, error))
-    };
-    if !batch.needs_new_copy_marker {
-        return if batch.records.is_empty() { Ok(()) } else { commit_records(&batch) };
-    }
-    let record_id = |id| {
-        batch.put_copy_marker(id);
-        commit_records(&batch)
-    };
-    let wrap_error = |cause| HomeError::wrap_io(home.get_directory())(cause).into();
-    home.get_store_markers().replace_marker(record_id, wrap_error)
 }

@@ -83,6 +83,6 @@ impl MarkedFile {
             let text = toml::to_string(&Document { copy_marker, content });
             write_durably(&self.path, text.map_err(HomeError::wrap_invalid(&self.path))?.as_bytes())
         };
-        self.markers.replace_marker(write_file, wrap_error)
+        self.markers.replace_marker(write_file, wrap_error).map(drop)
     }
 }

@@ -141,7 +141,7 @@ impl Drop for NodeRuntime {
 }
 
 impl NodeRuntime {
-    /// The most blocking tasks of a node at a time: a commit, a replacement of the copy marker, and a read and an edit of the
+    /// The most blocking tasks of a node at a time: a commit, a sync of the copy marker, and a read and an edit of the
     /// address book. With fewer blocking threads in the tokio runtime, a commit can wait for the others.
     /// No task on those threads may wait for the network, as tokio's name lookups do.
     pub const MAX_BLOCKING_TASK_COUNT: usize = 4;

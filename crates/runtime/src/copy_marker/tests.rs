@@ -1,5 +1,7 @@
 //! Every subset of the files that a change writes, put back by each copy method, is detected or harmless.
 
+mod commits;
+
 use std::fs;
 use std::path::Path;
 use std::process::Command;
@@ -27,7 +29,7 @@ const COPY_METHODS: [(&str, &str); 6] = [
 struct Start {
     token: String,
     list: ChannelList,
-    store: RedbStore,
+    store: MarkedStore,
     is_store_marked: bool,
 }
 
@@ -41,8 +43,8 @@ fn start_home(home: &Home) -> Start {
     let mut mark = WriteBatch::default();
     mark.mark_store_as_copy();
     let is_store_marked = mark.records.keys().all(|key| store.get(key).unwrap().is_some());
-    commit_batch(home, &store, WriteBatch { needs_new_copy_marker: true, ..WriteBatch::default() })
-        .unwrap();
+    let store = MarkedStore::new(home.clone(), store);
+    store.commit_batch(WriteBatch { needs_new_copy_marker: true, ..WriteBatch::default() }).unwrap();
     Start { token, list, store, is_store_marked }
 }
 
@@ -83,10 +85,9 @@ fn check_restores(
 fn restore_of_the_channel_list_is_detected_or_harmless() {
     check_restores(
         &["channels.bin", "channels.witness-*"],
-        |home, Start { list, store, .. }| {
+        |_, Start { list, store, .. }| {
             let channel_list = Some(ChannelList { later_payouts: Amount(1), ..list });
-            commit_batch(home, &store, WriteBatch { channel_list, ..WriteBatch::default() })
-                .unwrap();
+            store.commit_batch(WriteBatch { channel_list, ..WriteBatch::default() }).unwrap();
         },
         |_, start, _| start.list.is_restored || start.list.later_payouts == Amount(1),
     );
@@ -96,13 +97,13 @@ fn restore_of_the_channel_list_is_detected_or_harmless() {
 fn restore_of_the_store_is_detected_or_harmless() {
     check_restores(
         &["data", "store.witness-*"],
-        |home, start| {
+        |_, start| {
             let records = [(RECORD_KEY.to_vec(), Some(vec![1]))].into();
             let batch =
                 WriteBatch { records, needs_new_copy_marker: true, ..WriteBatch::default() };
-            commit_batch(home, &start.store, batch).unwrap();
+            start.store.commit_batch(batch).unwrap();
         },
-        |_, start, _| start.is_store_marked || start.store.get(RECORD_KEY).unwrap().is_some(),
+        |_, start, _| start.is_store_marked || start.store.records.get(RECORD_KEY).unwrap().is_some(),
     );
 }
 

@@ -2,7 +2,7 @@
 //! slow sync; the node itself holds back whatever depends on them.
 
 use std::collections::{BTreeSet, HashMap};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meshpay_node::api::{Request, Response, WalletEvent};
@@ -17,31 +17,29 @@ use super::handle::{Call, ReplySender, deduct_delay};
 use super::{Fault, NodeRuntime};
 use crate::RedbStore;
 use crate::clock::get_system_time;
-use crate::copy_marker::commit_batch;
+use crate::copy_marker::MarkedStore;
 use crate::link::{LinkDriver, LinkEvent};
 use crate::model::{ErrorBody, ErrorCode, Text};
 
 /// Requests that the node has not answered, and whose client still waits.
 const MAX_OPEN_REQUEST_COUNT: usize = 16_384;
-/// How long after a commit the replacement of the store's copy marker starts. No payment waits for that (S9).
+/// How long after a commit the sync of the store's copy marker starts. No payment waits for that (S9).
 const COPY_MARKER_DELAY: Duration = Duration::from_millis(500);
 
 pub(super) struct EventLoop<'a, L> {
     runtime: &'a mut NodeRuntime,
     links: &'a mut L,
     node: Node,
-    store: Arc<RedbStore>,
+    store: Arc<MarkedStore>,
     /// At most one commit and one ledger sync, and the syncs that the node forwards.
     tasks: JoinSet<Result<Input, Fault>>,
     is_committing: bool,
-    /// Whether the running or last commit keeps the store's copy marker.
+    /// Whether the running or last commit leaves the store's copy marker unsynced.
     is_commit_unmarked: bool,
-    /// Present while a finished commit is newer than the store's copy marker.
+    /// Present while a finished commit is newer than the last sync of that marker.
     copy_marker_deadline: Option<tokio::time::Instant>,
-    /// At most one replacement of that marker, which runs beside the commits.
+    /// At most one sync of that marker, which runs beside the commits.
     copy_marker_task: JoinSet<Result<(), Fault>>,
-    /// Held during each replacement of that marker.
-    copy_marker_lock: Arc<Mutex<()>>,
     replies: HashMap<RequestId, ReplySender>,
     request_count: u64,
     /// What the node was last told.
@@ -57,7 +55,8 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         node: Node,
         store: RedbStore,
     ) -> Self {
-        let (store, tasks, replies) = (Arc::new(store), JoinSet::new(), HashMap::new());
+        let store = Arc::new(MarkedStore::new(runtime.home.clone(), store));
+        let (tasks, replies) = (JoinSet::new(), HashMap::new());
         let device_status = DeviceStatus::default();
         links.start_radio();
         Self {
@@ -70,7 +69,6 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
             is_commit_unmarked: false,
             copy_marker_deadline: None,
             copy_marker_task: JoinSet::new(),
-            copy_marker_lock: Arc::default(),
             replies,
             request_count: 0,
             device_status,
@@ -105,8 +103,8 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
             tokio::select! {
                 Some(()) = sleep_until_deadline(marker_deadline) => {
                     self.copy_marker_deadline = None;
-                    let task = self.prepare_commit(create_marker_batch());
-                    self.copy_marker_task.spawn_blocking(task);
+                    let store = self.store.clone();
+                    self.copy_marker_task.spawn_blocking(move || store.sync_marker());
                 }
                 Some(joined) = self.copy_marker_task.join_next() => unwrap_joined(joined)?,
                 () = self.links.wait_for_activity() => {}
@@ -150,7 +148,8 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
             self.drain_outputs()?;
             if !self.is_committing {
                 // Every copy of the running node's store must mismatch, whatever it lacks (S9).
-                return self.prepare_commit(create_marker_batch())();
+                let batch = WriteBatch { needs_new_copy_marker: true, ..WriteBatch::default() };
+                return self.store.commit_batch(batch);
             }
             let joined = self.tasks.join_next().await.expect("a commit is in progress");
             self.finish_task(joined)?;
@@ -172,7 +171,7 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
     fn drain_outputs(&mut self) -> Result<(), Fault> {
         loop {
             let now = self.runtime.handle.clock.get_now();
-            let output = self.node.poll_output(now, &*self.store);
+            let output = self.node.poll_output(now, &self.store.records);
             match output.map_err(|error| Fault::from_store_error(&self.runtime.home, error))? {
                 Some(output) => self.handle_output(output),
                 None => return Ok(()),
@@ -204,7 +203,7 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
 
     fn dispatch_input(&mut self, input: Input) -> Result<(), Fault> {
         let now = self.runtime.handle.clock.get_now();
-        let result = self.node.handle_input(now, input, &*self.store);
+        let result = self.node.handle_input(now, input, &self.store.records);
         result.map_err(|error| Fault::from_store_error(&self.runtime.home, error))
     }
 
@@ -306,22 +305,12 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         self.runtime.handle.set_link_status((links, warnings));
     }
 
-    /// Returns a blocking task that makes `batch` durable.
-    fn prepare_commit(&self, batch: WriteBatch) -> Box<dyn FnOnce() -> Result<(), Fault> + Send> {
-        let (home, store) = (self.runtime.home.clone(), self.store.clone());
-        let lock = batch.needs_new_copy_marker.then(|| self.copy_marker_lock.clone());
-        Box::new(move || {
-            let _guard = lock.as_ref().map(|lock| lock.lock().expect("a panic ends the node"));
-            commit_batch(&home, &store, batch)
-        })
-    }
-
     fn start_commit(&mut self, batch: WriteBatch) {
         (self.is_committing, self.is_commit_unmarked) = (true, !batch.needs_new_copy_marker);
-        let (task, handle) = (self.prepare_commit(batch), self.runtime.handle.clone());
+        let (store, handle) = (self.store.clone(), self.runtime.handle.clone());
         self.tasks.spawn_blocking(move || {
             let start = Instant::now();
-            task()?;
+            store.commit_batch(batch)?;
             handle.metrics.commit_duration.observe(start.elapsed().as_secs_f64());
             Ok(Input::Committed)
         });
@@ -380,10 +369,6 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
             Ok(Input::LedgerForwarded { id, result })
         });
     }
-}
-
-fn create_marker_batch() -> WriteBatch {
-    WriteBatch { needs_new_copy_marker: true, ..WriteBatch::default() }
 }
 
 /// Returns `None` at once without a `deadline`.
