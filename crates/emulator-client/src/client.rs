@@ -139,6 +139,9 @@ impl Client {
     /// Returns the next datagram for the emulator.
     pub fn poll_datagram(&mut self, now: Instant) -> Option<Vec<u8>> {
         let segment = Some(self.stream.poll_segment(now)?);
-        Some(wire::encode_envelope(self.node, &Packet { session: self.session, segment }))
+        Some(wire::encode_envelope(
+            self.node,
+            &Packet { session: self.session, sent_us: now.0, segment },
+        ))
     }
 }

@@ -13,7 +13,7 @@ const SESSION: u64 = 99;
 
 fn encode_notices(session: u64, items: Vec<Notice>) -> Vec<u8> {
     let segment = Some(Segment { received_count: 1, first_sequence: 0, items });
-    wire::encode_envelope(NODE, &Packet { session, segment })
+    wire::encode_envelope(NODE, &Packet { session, sent_us: 0, segment })
 }
 
 fn poll_request(client: &mut Client, now: Instant) -> Option<Packet<Request>> {
@@ -37,7 +37,10 @@ fn connect_client() -> Client {
 #[test]
 fn reset_reports_links_down_and_opens_another_session() {
     let mut client = connect_client();
-    let reset = wire::encode_envelope(NODE, &Packet::<Notice> { session: SESSION, segment: None });
+    let reset = wire::encode_envelope(
+        NODE,
+        &Packet::<Notice> { session: SESSION, sent_us: 0, segment: None },
+    );
     client.handle_datagram(Instant(1), &reset).unwrap();
     client.handle_datagram(Instant(1), &reset).unwrap();
     assert_eq!(client.poll_event(), Some(Event::LinkDown { link: LinkId(3) }));

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// The first byte of every envelope.
-pub const VERSION: u8 = 3;
+pub const VERSION: u8 = 4;
 /// The size of a receive buffer that holds any datagram.
 pub const MAX_DATAGRAM_BYTES: usize = 65_507;
 /// The largest frame payload that a session carries.
@@ -89,6 +89,8 @@ pub fn encode_envelope(node: u32, body: &impl Serialize) -> Vec<u8> {
 pub struct Packet<T> {
     /// Chosen at random by the node.
     pub session: u64,
+    /// When the packet was sent, by the sender's monotonic clock.
+    pub sent_us: u64,
     /// Absent when the emulator does not know `session`: the node must start another.
     pub segment: Option<Segment<T>>,
 }

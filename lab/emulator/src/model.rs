@@ -91,8 +91,8 @@ impl<'a> LinkModel<'a> {
         &mut self.topology
     }
 
-    /// Queues a frame of which `payment_byte_count` bytes are payment traffic. Calls must come in
-    /// time order.
+    /// Queues a frame of which `payment_byte_count` bytes are payment traffic. If `now_us` has passed, the
+    /// frame still follows those that are queued, and its events may lie in the past.
     pub fn send_frame(
         &mut self,
         now_us: i64,
@@ -113,6 +113,12 @@ impl<'a> LinkModel<'a> {
         self.caps.send_frame(&link, frame, &mut self.counters)?;
         (0..2).for_each(|end| self.schedule_end(&link, end));
         Ok(())
+    }
+
+    /// Returns from when the queue of `node` on link `id` has room for a frame.
+    pub fn find_vacancy_us(&mut self, node: NodeId, id: LinkId) -> Option<i64> {
+        let (link, end) = self.topology.find_end(id, node)?;
+        Some(link.lock().get_vacancy_us(end))
     }
 
     /// Returns the earliest time at which [`Self::poll_event`] may have an event.

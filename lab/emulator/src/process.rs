@@ -8,6 +8,7 @@ mod gateway;
 mod hub;
 mod lag;
 mod peers;
+mod send_time;
 mod session;
 mod shard;
 mod socket;

@@ -44,7 +44,9 @@ fn start_home(home: &Home) -> Start {
     mark.mark_store_as_copy();
     let is_store_marked = mark.records.keys().all(|key| store.get(key).unwrap().is_some());
     let store = MarkedStore::new(home.clone(), store);
-    store.commit_batch(WriteBatch { needs_new_copy_marker: true, ..WriteBatch::default() }).unwrap();
+    store
+        .commit_batch(WriteBatch { needs_new_copy_marker: true, ..WriteBatch::default() })
+        .unwrap();
     Start { token, list, store, is_store_marked }
 }
 
@@ -103,7 +105,9 @@ fn restore_of_the_store_is_detected_or_harmless() {
                 WriteBatch { records, needs_new_copy_marker: true, ..WriteBatch::default() };
             start.store.commit_batch(batch).unwrap();
         },
-        |_, start, _| start.is_store_marked || start.store.records.get(RECORD_KEY).unwrap().is_some(),
+        |_, start, _| {
+            start.is_store_marked || start.store.records.get(RECORD_KEY).unwrap().is_some()
+        },
     );
 }
 

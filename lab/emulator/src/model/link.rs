@@ -258,6 +258,11 @@ impl Transmitter {
         Ok(())
     }
 
+    /// Returns from when the queue of `end` has room for a frame.
+    pub(super) fn get_vacancy_us(&self, end: usize) -> i64 {
+        self.queues[end][0]
+    }
+
     /// Returns when the first waiting frame can start, if there is one.
     pub(super) fn get_next_turn_us(&self) -> Option<i64> {
         Some(self.find_connection_event_us(self.waiting_frames.front()?).max(self.idle_us))

@@ -137,11 +137,15 @@ impl<'a> Hub<'a> {
             Report::Request {
                 node,
                 session_id,
+                sent_at,
                 request: Request::Frame { link, payment_byte_count, bytes },
             } if self.has_session(node, session_id) => {
+                let (link, payment_bytes) = (LinkId(link), payment_byte_count as usize);
+                // An error of `sent_at` must not put the frame into a queue that was still full.
+                let vacancy_us = self.model.find_vacancy_us(node, link).unwrap_or(i64::MIN);
+                let time_us = self.get_time_us(sent_at).max(vacancy_us).min(self.get_time_us(now));
                 // The model counts a refused frame, and the sender is not told.
-                let (time_us, payment_bytes) = (self.get_time_us(now), payment_byte_count as usize);
-                let _ = self.model.send_frame(time_us, node, LinkId(link), bytes, payment_bytes);
+                let _ = self.model.send_frame(time_us, node, link, bytes, payment_bytes);
             }
             Report::Overflow { node, session_id } if self.has_session(node, session_id) => {
                 self.end_session(now, node);
@@ -178,14 +182,14 @@ impl<'a> Hub<'a> {
     }
 
     fn open_session(&mut self, now: Instant, node: NodeId, opening: Box<Opening>) {
-        let Opening { source, session_id, ref segment } = *opening;
+        let Opening { source, session_id, ref segment, .. } = *opening;
         let Some(slot) = self.nodes.get(node as usize) else { return };
         if self.peers.is_cut_off(source) || self.has_session(node, session_id) {
             return;
         }
         let is_first = segment.first_sequence == 0 && segment.received_count == 0;
         if !is_first || slot.is_retired(session_id) {
-            let reset = Packet::<Notice> { session: session_id, segment: None };
+            let reset = Packet::<Notice> { session: session_id, sent_us: now.0, segment: None };
             let (destination, envelope) = (source, wire::encode_envelope(node, &reset));
             return self
                 .instructions
@@ -231,7 +235,9 @@ impl<'a> Hub<'a> {
         let start_us = self.get_time_us(last_heard);
         for node in self.list_nodes_behind(gateway) {
             self.nodes[node as usize].outage_start_us.get_or_insert(start_us);
-            self.set_node_running(now, node, false);
+            // The neighbors detect the loss as long after its start as in the simulator.
+            self.model.get_topology().set_node_running(start_us, node, false);
+            self.deliver_events(now);
             for notice in self.nodes[node as usize].session.iter_mut().flat_map(Session::end_links)
             {
                 self.instructions.push((gateway, Instruction::SendNotice { node, notice }));

@@ -11,6 +11,7 @@ use meshpay_scenario::NodeId;
 use rustc_hash::FxHashMap;
 
 use super::peers::{MAX_GATEWAY_COUNT, PROBE_NODE, Probe};
+use super::send_time::SendTimeEstimator;
 use super::socket::Batch;
 use crate::time_queue::TimeQueue;
 
@@ -23,7 +24,7 @@ const MAX_WAITING_NOTICE_COUNT: usize = 1 << 17;
 pub(super) enum Report {
     Probe { source: SocketAddr, probe: Probe },
     UnknownSession { node: NodeId, opening: Box<Opening> },
-    Request { node: NodeId, session_id: u64, request: Request },
+    Request { node: NodeId, session_id: u64, sent_at: Instant, request: Request },
     Overflow { node: NodeId, session_id: u64 },
 }
 
@@ -39,6 +40,7 @@ pub(super) enum Instruction {
 pub(super) struct Opening {
     pub source: SocketAddr,
     pub session_id: u64,
+    pub sent_us: u64,
     pub segment: Segment<Request>,
 }
 
@@ -46,6 +48,7 @@ struct Connection {
     session_id: u64,
     address: SocketAddr,
     stream: Stream<Notice>,
+    send_times: SendTimeEstimator,
     /// The earliest entry of this connection in the timer queue.
     timer: Option<Instant>,
 }
@@ -75,35 +78,49 @@ impl Shard {
                     self.batches.entry(source).or_default();
                 }
                 self.reports.push(Report::Probe { source, probe });
-            } else if let Ok(Packet { session: session_id, segment: Some(segment) }) =
+            } else if let Ok(Packet { session: session_id, sent_us, segment: Some(segment) }) =
                 envelope.decode_body()
             {
                 if self.connections.get(&node).is_some_and(|it| it.session_id == session_id) {
-                    self.handle_segment(now, node, segment);
+                    self.handle_segment(now, node, sent_us, segment);
                 } else {
-                    let opening = Box::new(Opening { source, session_id, segment });
+                    let opening = Box::new(Opening { source, session_id, sent_us, segment });
                     self.reports.push(Report::UnknownSession { node, opening });
                 }
             }
         }
     }
 
-    fn handle_segment(&mut self, now: Instant, node: NodeId, segment: Segment<Request>) {
+    fn handle_segment(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        sent_us: u64,
+        segment: Segment<Request>,
+    ) {
         let Some(connection) = self.connections.get_mut(&node) else { return };
         let session_id = connection.session_id;
+        let sent_at = connection.send_times.estimate_send_time(now, sent_us);
         let requests = connection.stream.handle_segment(now, segment).into_iter();
-        self.reports.extend(requests.map(|request| Report::Request { node, session_id, request }));
+        self.reports.extend(requests.map(|request| Report::Request {
+            node,
+            session_id,
+            sent_at,
+            request,
+        }));
         self.dirty_nodes.push(node);
     }
 
     pub fn handle_instruction(&mut self, now: Instant, instruction: Instruction) {
         match instruction {
             Instruction::OpenSession { node, opening } => {
-                let Opening { source: address, session_id, segment } = *opening;
-                let stream = Stream::default();
-                self.connections
-                    .insert(node, Connection { session_id, address, stream, timer: None });
-                self.handle_segment(now, node, segment);
+                let Opening { source: address, session_id, sent_us, segment } = *opening;
+                let (stream, send_times) = Default::default();
+                self.connections.insert(
+                    node,
+                    Connection { session_id, address, stream, send_times, timer: None },
+                );
+                self.handle_segment(now, node, sent_us, segment);
             }
             Instruction::EndSession { node } => drop(self.connections.remove(&node)),
             Instruction::SendNotice { node, notice } => {
@@ -143,7 +160,11 @@ impl Shard {
         for node in self.dirty_nodes.drain(..) {
             let Some(connection) = self.connections.get_mut(&node) else { continue };
             while let Some(segment) = connection.stream.poll_segment(now) {
-                let packet = Packet { session: connection.session_id, segment: Some(segment) };
+                let packet = Packet {
+                    session: connection.session_id,
+                    sent_us: now.0,
+                    segment: Some(segment),
+                };
                 send_envelope(connection.address, &wire::encode_envelope(node, &packet));
             }
             if let Some(deadline) = connection.stream.get_next_deadline()

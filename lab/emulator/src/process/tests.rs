@@ -1,3 +1,5 @@
+mod timing;
+
 use std::cell::RefCell;
 use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
