@@ -41,7 +41,7 @@ Without birth times, `chown` or `chmod` of a marker has the same effect. A disk 
 - An upgrade without `data/` kept the token that a browser may store.
 - On a full disk the failed replacement ended the process. The node now waits for space, and accepts no token meanwhile.
 
-It also measured the marker's cost, in one run of 10 s each on ext4. A replacement takes four syncs and about 70 kB, so a node that is always busy writes about 12 GB more a day.
+It also measured the marker's cost, in one run of 10 s each on ext4. A replacement takes four syncs and about 70 kB, so a node that is always busy writes about 12 GB more a day. An ordinary commit has since [renamed the marker](../decisions/renamed-copy-marker.md) instead.
 
 | load | syncs, 0.5 | syncs, now | kB written, 0.5 | kB written, now |
 | --- | --- | --- | --- | --- |
