@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use meshpay_report::{check_directory, format_timeline};
 
 use crate::console::print_line;
@@ -25,6 +25,11 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (verdict, run) = check_directory(&args.directory)
         .context("cannot read the history of a `sim` or `cluster run`")?;
+    let has_drain = run.drain_time.is_some();
+    ensure!(
+        has_drain || !args.payment_indices.is_empty(),
+        "the history has no drain, so no promise can be judged: the run had --skip-drain, or was interrupted"
+    );
     for &index in &args.payment_indices {
         let timeline = format_timeline(&run, index)
             .with_context(|| format!("the history has no payment with index {index}"))?;
@@ -35,5 +40,5 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     } else if args.payment_indices.is_empty() {
         print_line(&verdict)?;
     }
-    Ok(if verdict.has_violation() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+    Ok(if has_drain && verdict.has_violation() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }

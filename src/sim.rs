@@ -150,6 +150,7 @@ fn record_run(
     };
     let run_options = RunOptions {
         seed: options.engine.seed,
+        grace_period_s: options.config.grace_period_s,
         history_format,
         is_checked: !options.skips_drain,
         ..RunOptions::default()

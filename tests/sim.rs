@@ -2,6 +2,8 @@
 
 #[path = "sim/known_issues.rs"]
 mod known_issues;
+#[path = "sim/verdicts.rs"]
+mod verdicts;
 
 use std::collections::HashMap;
 use std::path::Path;
@@ -71,6 +73,21 @@ fn read_columns(directory: &TempDir, name: &str, columns: &[&str]) -> Vec<String
         cells.join(" ").trim().to_owned()
     };
     reader.deserialize().map(Result::unwrap).map(join_cells).collect()
+}
+
+/// Returns a directory with the scenario `town`, whose links lose no frame. `kinds` has one entry for each node.
+fn write_town(duration_s: u32, kinds: &[&str], tables: [String; 3]) -> TempDir {
+    let directory = write_chain("", "");
+    let settings = format!("{duration_s}\npre_storm_s = 5\n[link]\nloss_rate = 0");
+    edit_scenario(&directory, "scenario.toml", "200", &settings);
+    let nodes = kinds.iter().enumerate().map(|(id, kind)| format!("{id},{kind}\n")).collect();
+    let names = ["nodes.csv", "channels.csv", "contacts.csv", "payments.csv"];
+    for (name, rows) in names.into_iter().zip([nodes].into_iter().chain(tables)) {
+        let path = directory.path().join("town").join(name);
+        let content = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(path, format!("{}\n{rows}", content.lines().next().unwrap())).unwrap();
+    }
+    directory
 }
 
 #[test]

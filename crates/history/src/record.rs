@@ -104,6 +104,8 @@ pub enum Entry {
     },
     /// A node started again after a power loss. It precedes the node's events of the new boot.
     Restart { node: NodeId },
+    /// A node turned its radio off to save a low battery, or on again. A power loss also ends the first.
+    Radio { node: NodeId, is_on: bool },
     /// During the storm, the client of `node` asked for a unilateral close of its channel to `peer`.
     ForcedClose { node: NodeId, peer: NodeId },
     /// The runner has advanced the ledger's clock past the claim expiry of every lock so far, in seconds of this history.
@@ -182,6 +184,9 @@ pub struct Header {
     /// How long a running node may take to sign the resolution of a lock, which needs no contact.
     #[serde(default = "get_default_signing_us")]
     pub signing_us: u64,
+    /// The grace period that the nodes were given in place of the default one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub grace_period_us: Option<u64>,
 }
 
 /// The `signing_us` of a header that was written without it.

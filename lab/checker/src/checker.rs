@@ -9,7 +9,7 @@ use meshpay_history::{
     ChannelName, Entry, FaultKind, Fingerprint, Header, NodeId, PaymentName, Record, Time,
 };
 
-use crate::run::{Node, append_interval, sort_pair};
+use crate::run::{Node, append_interval, end_open_interval, sort_pair};
 use crate::verdict::Findings;
 use crate::{Answer, Channel, Request, Run, Verdict, View, funding, receipt, rules, states};
 
@@ -135,10 +135,13 @@ impl Checker {
                 self.handle_fault(node, kind, duration_s)?;
             }
             Entry::Restart { node } => {
-                let outage = self.get_node_mut(node)?.outages.last_mut();
-                if let Some((_, end)) = outage.filter(|(_, end)| *end == Time::MAX) {
-                    *end = time;
-                }
+                end_open_interval(&mut self.get_node_mut(node)?.outages, time);
+            }
+            Entry::Radio { node, is_on: true } => {
+                end_open_interval(&mut self.get_node_mut(node)?.radio_off_intervals, time);
+            }
+            Entry::Radio { node, is_on: false } => {
+                append_interval(&mut self.get_node_mut(node)?.radio_off_intervals, time, Time::MAX);
             }
             Entry::ForcedClose { node, peer } => {
                 self.get_channel_mut(node, peer)?.0.forced_close_time.get_or_insert(time);
@@ -276,6 +279,7 @@ impl Checker {
             FaultKind::Partition => append_interval(&mut node.partitions, time, end),
             FaultKind::Reboot | FaultKind::StaleDisk | FaultKind::EmptyDisk => {
                 append_interval(&mut node.outages, time, Time::MAX);
+                end_open_interval(&mut node.radio_off_intervals, time);
                 let is_disk_lost = kind != FaultKind::Reboot;
                 node.disk_loss_times.extend(is_disk_lost.then_some(time));
                 node.stale_disk_times.extend((kind == FaultKind::StaleDisk).then_some(time));

@@ -50,7 +50,9 @@ impl Run {
             let duration_us = self.compute_exchange_us(nodes, start);
             let clear_start = find_clear_window(start, duration_us, |time| {
                 nodes.map(|node| self.get_node(node)).into_iter().flat_map(move |node| {
-                    node.find_stops(time).into_iter().chain([find_interval(&node.partitions, time)])
+                    let without_links = [&node.partitions, &node.radio_off_intervals];
+                    (node.find_stops(time).into_iter())
+                        .chain(without_links.map(|intervals| find_interval(intervals, time)))
                 })
             });
             let end = start.add_us(duration_us);

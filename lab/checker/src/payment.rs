@@ -1,6 +1,8 @@
 //! A payment, as its clients and its payer reported it.
 
-use meshpay_history::{Fingerprint, InvoiceStatus, NodeId, PaymentName, PaymentStatus, Time};
+use meshpay_history::{
+    Fingerprint, Header, InvoiceStatus, NodeId, PaymentName, PaymentStatus, Time,
+};
 
 use crate::Voucher;
 
@@ -31,10 +33,11 @@ pub struct Payment {
 impl Request {
     /// Returns the shortest grace period that the terms of an attempt that started at `start_time`
     /// can name, and the longest (P11).
-    pub(crate) fn compute_grace_periods_us(&self, start_time: Time) -> [u64; 2] {
+    pub(crate) fn compute_grace_periods_us(&self, header: &Header, start_time: Time) -> [u64; 2] {
         [start_time, self.time].map(|time| {
             let timeout_us = self.deadline.get_elapsed_us(time);
-            timeout_us.saturating_mul(GRACE_FACTOR).clamp(MIN_GRACE_US, MAX_GRACE_US)
+            let default_us = timeout_us.saturating_mul(GRACE_FACTOR).max(MIN_GRACE_US);
+            header.grace_period_us.unwrap_or(default_us).min(MAX_GRACE_US)
         })
     }
 }

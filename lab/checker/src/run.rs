@@ -246,6 +246,8 @@ pub(crate) struct Node {
     pub pauses: Vec<(Time, Time)>,
     /// Disjoint and sorted.
     pub partitions: Vec<(Time, Time)>,
+    /// When it had turned its radio off; disjoint and sorted.
+    pub radio_off_intervals: Vec<(Time, Time)>,
     /// When its wall clock was wrong; disjoint and sorted.
     pub skews: Vec<(Time, Time)>,
     pub disk_loss_times: Vec<Time>,
@@ -288,6 +290,13 @@ impl Node {
 /// Returns the first of the sorted, disjoint `intervals` that ends after `time`.
 pub(crate) fn find_interval(intervals: &[(Time, Time)], time: Time) -> Option<(Time, Time)> {
     intervals.get(intervals.partition_point(|&(_, end)| end <= time)).copied()
+}
+
+/// Ends the last of `intervals` at `time`, if it has no end yet.
+pub(crate) fn end_open_interval(intervals: &mut [(Time, Time)], time: Time) {
+    if let Some((_, end)) = intervals.last_mut().filter(|(_, end)| *end == Time::MAX) {
+        *end = time;
+    }
 }
 
 /// Appends `start..end`, which starts no earlier than any of `intervals`, and keeps them disjoint.

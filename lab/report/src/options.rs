@@ -13,6 +13,9 @@ const EXCHANGE_MESSAGE_COUNT: f64 = 6.0;
 const EXCHANGE_MESSAGE_BYTES: f64 = 1500.0;
 /// The messages of one lock in both directions, from its offer to its drop, with their headers.
 const LOCK_BYTES: f64 = 1000.0;
+/// A link sends this many frames in a round trip, each with up to so many bytes of the mesh's headers.
+const WINDOW_FRAME_COUNT: f64 = 9.0;
+const FRAME_HEADER_BYTES: u32 = 12;
 /// A message is allowed so many tries that all are lost with at most this probability.
 const EXCHANGE_LOSS_PROBABILITY: f64 = 1e-9;
 /// A link backs off during a run of losses. The slack covers its first tries, and each further try
@@ -40,6 +43,8 @@ pub struct RunOptions {
     pub seed: u64,
     /// How far a record's time may be from the true time of its event: 0 on a virtual clock.
     pub time_tolerance_us: u64,
+    /// The nodes' setting `grace_period_s`.
+    pub grace_period_s: Option<u64>,
     /// How the history is stored.
     pub history_format: HistoryFormat,
     /// False for another payment system, of which there are only client records. Its report has an
@@ -59,6 +64,7 @@ impl Default for RunOptions {
             runner: "sim",
             seed: 0,
             time_tolerance_us: 0,
+            grace_period_s: None,
             history_format: HistoryFormat::Plain,
             is_checked: true,
             cache_directory: cache_root.map(|root| root.join("meshpay")),
@@ -88,6 +94,7 @@ impl RunOptions {
                 .max(compute_exchange_us(scenario, backbone)),
             signing_us: EXCHANGE_SLACK_US.saturating_add(reply_tolerance_us),
             exchange_us_per_lock: compute_lock_us(link).max(compute_lock_us(backbone)),
+            grace_period_us: self.grace_period_s.map(|it| it.saturating_mul(SECOND_US)),
         }
     }
 }
@@ -99,15 +106,26 @@ fn compute_airtime_us(link: &LinkSettings, byte_count: f64) -> f64 {
     8e6 * (byte_count + frame_count * f64::from(link.frame_overhead_bytes)) / rate_bps as f64
 }
 
-/// Returns the mean time for which the messages of one lock occupy `link`.
+/// Returns how many of `link`'s windows `byte_count` bytes of messages fill.
+fn count_windows(link: &LinkSettings, byte_count: f64) -> f64 {
+    let payload_bytes = link.mtu_bytes.saturating_sub(FRAME_HEADER_BYTES).max(1);
+    byte_count / f64::from(payload_bytes) / WINDOW_FRAME_COUNT
+}
+
+fn compute_round_trip_us(link: &LinkSettings) -> f64 {
+    2.0 * (link.latency_us + link.connection_interval_us) as f64
+}
+
+/// Returns the mean time for which the messages of one lock occupy `link` or its window.
 fn compute_lock_us(link: &LinkSettings) -> u64 {
-    (compute_airtime_us(link, LOCK_BYTES) / (1.0 - link.loss_rate).powi(2)) as u64
+    let window_us = count_windows(link, LOCK_BYTES) * compute_round_trip_us(link);
+    (compute_airtime_us(link, LOCK_BYTES).max(window_us) / (1.0 - link.loss_rate).powi(2)) as u64
 }
 
 /// Returns the shortest direct contact in which an exchange on an idle link is sure to complete.
 fn compute_exchange_us(scenario: &Scenario, link: &LinkSettings) -> u64 {
     let try_us = compute_airtime_us(link, EXCHANGE_MESSAGE_BYTES)
-        + 2.0 * (link.latency_us + link.connection_interval_us) as f64;
+        + count_windows(link, EXCHANGE_MESSAGE_BYTES).ceil() * compute_round_trip_us(link);
     // A try fails if the frame or its acknowledgement is lost.
     let failure_rate = 1.0 - (1.0 - link.loss_rate).powi(2);
     let try_count = (EXCHANGE_LOSS_PROBABILITY.ln() / failure_rate.ln()).abs().ceil().max(1.0);

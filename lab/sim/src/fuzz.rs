@@ -157,8 +157,10 @@ impl Observer for CaseObserver<'_> {
 /// Runs `case` and judges it.
 pub fn run_case(case: &Case) -> Outcome {
     let seed = case.options.engine.seed;
+    let grace_period_s = case.options.config.grace_period_s;
+    let run_options = RunOptions { seed, grace_period_s, ..RunOptions::default() };
     let mut observer = CaseObserver {
-        checker: RunChecker::new(&case.scenario, &RunOptions { seed, ..RunOptions::default() }),
+        checker: RunChecker::new(&case.scenario, &run_options),
         coverage: Coverage::default(),
         statuses: BTreeMap::new(),
     };

@@ -31,8 +31,8 @@ use meshpay_emulator::time_queue::TimeQueue;
 use meshpay_history::{DeviceActivity, Entry, Record, Time, Traffic};
 use meshpay_ledger::provision;
 use meshpay_ledger::{Ledger, RecordKey, RequestError};
-use meshpay_node::NodeConfig;
 use meshpay_node::api::Statistics;
+use meshpay_node::{NodeConfig, RadioState};
 use meshpay_protocol::state::Opening;
 use meshpay_protocol::{Identity, NodeKey, ReservationId};
 use meshpay_runner::{self as runner, DrainPairs, SAMPLE_INTERVAL_US};
@@ -498,6 +498,9 @@ impl<'a> Town<'a> {
             }
             EventKind::Report(Report::Recording(recording)) => {
                 self.schedule_replays(node, &recording)
+            }
+            EventKind::Report(Report::Radio(state)) => {
+                self.push_record_at(time_us, Entry::Radio { node, is_on: state == RadioState::On });
             }
             EventKind::Report(Report::StoreFailed(cause)) => {
                 return Err(TownError::Store { node, time: Time(time_us), cause });

@@ -163,7 +163,7 @@ impl Hop<'_> {
         let Some(arrival_time) = lock.ends[1].open_time.filter(|_| is_payee) else {
             return Time::MAX;
         };
-        let [_, grace_us] = request.compute_grace_periods_us(attempt.start_time);
+        let [_, grace_us] = request.compute_grace_periods_us(&run.header, attempt.start_time);
         let timeout_us = request.deadline.get_elapsed_us(request.time) + WALL_CLOCK_ROUNDING_US;
         let due_time = self.find_resolution_time(arrival_time.add_us(timeout_us).add_us(grace_us));
         // A recovered lock never times out.

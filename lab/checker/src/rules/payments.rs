@@ -219,7 +219,7 @@ impl Case<'_> {
     /// grace period (P11).
     fn has_missed_grace_period(&self, attempt: &Attempt, time: Time) -> bool {
         let Self { run, request, .. } = *self;
-        let [grace_us, _] = request.compute_grace_periods_us(attempt.start_time);
+        let [grace_us, _] = request.compute_grace_periods_us(&run.header, attempt.start_time);
         let mut locks = run.iter_locks(attempt.hash).filter(|it| it.receiver == request.payee);
         (attempt.commit_time.is_some() || attempt.is_commit_loaded)
             && locks.any(|lock| {

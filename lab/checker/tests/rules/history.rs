@@ -89,6 +89,7 @@ impl History {
             exchange_us_per_lock: 0,
             // Only the test of this timeout lets a node sign before its exchange.
             signing_us: to_time(DRAIN_S).to_us(),
+            grace_period_us: None,
         };
         let end = End {
             version: 0,

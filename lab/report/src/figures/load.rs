@@ -51,7 +51,7 @@ pub struct LoadPoint {
     pub funding_cents: f64,
 }
 
-/// The load of the storm. Each peak is the largest average of a period of `series`.
+/// The load of the storm. Each peak is the largest value of any instant.
 #[derive(Clone, Debug, Serialize)]
 pub struct LoadFigures {
     /// The most payments in flight.
@@ -75,20 +75,27 @@ pub struct LoadFigures {
     pub series: Vec<LoadPoint>,
 }
 
-/// Averages a sum of weighted intervals over equal periods, in constant time per interval.
+/// Finds the peak of a sum of weighted intervals, and its averages over equal periods.
 pub(super) struct Integrator {
     step_us: u64,
     duration_us: u64,
     /// Per period: the change of the weight that covers whole periods, and a partial area.
     periods: Vec<(i128, i128)>,
+    /// The time and the weight of each interval's start, and the same of each end.
+    edges: [Vec<(u64, u64)>; 2],
 }
 
 impl Integrator {
     fn new(step_us: u64, duration_us: u64) -> Self {
-        Self { step_us, duration_us, periods: vec![(0, 0); duration_us.div_ceil(step_us) as usize] }
+        let periods = vec![(0, 0); duration_us.div_ceil(step_us) as usize];
+        Self { step_us, duration_us, periods, edges: Default::default() }
     }
 
     pub fn add_interval(&mut self, start: Time, end: Time, weight: u64) {
+        if start.to_us() < end.to_us().min(self.duration_us) {
+            self.edges[0].push((start.to_us(), weight));
+            self.edges[1].push((end.to_us(), weight));
+        }
         for (time, weight) in [(start, i128::from(weight)), (end.max(start), -i128::from(weight))] {
             let time_us = time.to_us();
             if time_us < self.duration_us {
@@ -97,6 +104,20 @@ impl Integrator {
                 *area -= weight * i128::from(time_us % self.step_us);
             }
         }
+    }
+
+    fn find_peak(&mut self) -> f64 {
+        self.edges.iter_mut().for_each(|edges| edges.sort_unstable());
+        let [starts, ends] = &self.edges;
+        let (mut ends, mut sum, mut peak) = (ends.iter().peekable(), 0, 0);
+        for &(start_us, weight) in starts {
+            while let Some(&(_, ended_weight)) = ends.next_if(|end| end.0 <= start_us) {
+                sum -= u128::from(ended_weight);
+            }
+            sum += u128::from(weight);
+            peak = peak.max(sum);
+        }
+        peak as f64
     }
 
     /// Iterates over each period's average and length in seconds.
@@ -141,6 +162,8 @@ impl LoadFigures {
             }
         }
         add_funding_locks(analysis, &mut funding);
+        let [peak_in_flight_count, peak_locked_cents, peak_funding_cents] =
+            [&mut payments, &mut funds, &mut funding].map(Integrator::find_peak);
         let [payments, locks, overdue, locked, funding] =
             [&payments, &locks, &overdue, &funds, &funding].map(|integrator| {
                 integrator.iter_averages().map(|(average, _)| average).collect::<Vec<_>>()
@@ -153,21 +176,20 @@ impl LoadFigures {
             locked_cents: locked[index],
             funding_cents: funding[index],
         });
-        let find_peak = |values: &[f64]| values.iter().copied().fold(0.0, f64::max);
         let capacity_cents = scenario.channels.iter().map(|c| c.get_total_cents() as f64).sum();
         let durations = run.locks.iter().map(|lock| match lock.get_close_time() {
             Time::MAX => f64::INFINITY,
             time => to_seconds(time.get_elapsed_us(lock.sign_time)),
         });
         Self {
-            peak_in_flight_count: find_peak(&payments),
+            peak_in_flight_count,
             capacity_cents,
             locked_cent_seconds: funds
                 .iter_averages()
                 .map(|(cents, seconds)| cents * seconds)
                 .sum(),
-            peak_locked_share: compute_ratio(find_peak(&locked), capacity_cents),
-            peak_funding_share: compute_ratio(find_peak(&funding), capacity_cents),
+            peak_locked_share: compute_ratio(peak_locked_cents, capacity_cents),
+            peak_funding_share: compute_ratio(peak_funding_cents, capacity_cents),
             virtual_channel_count: run
                 .reservations
                 .iter()

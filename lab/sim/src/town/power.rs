@@ -36,6 +36,10 @@ impl PowerDriver {
         self.app.report_status().map(Input::Device)
     }
 
+    pub fn has_battery_report(&self) -> bool {
+        self.app.battery_percent.is_some()
+    }
+
     pub fn set_radio_enabled<C, R>(&mut self, context: &mut Context<'_, C, R>, is_enabled: bool) {
         if std::mem::replace(&mut self.is_radio_off, !is_enabled) == is_enabled {
             context.set_radio_enabled(is_enabled);
