@@ -140,3 +140,34 @@ The local machine cannot spare the cores for the hours that this takes.
 Days 1 and 2 had 85.4 and 80.8% on time, or 85.6 and 81.2% of the affordable payments. The small town has 86.7 and 80.5%. The days took about 43, 50 and 58 minutes, so ten would take over 8 hours on such a machine.
 
 At 7a291a8f, day 1 ran with its drain on the given and on the planned channels, and both kept all five promises. [Performance](../../docs/performance.md#the-storm) has the figures.
+
+## After the fixes that followed 0.5
+
+The commands at the top, at dc59e450, with `--seed 1`. One run in the simulator, which checked no promise.
+
+| | limit | simulator |
+| --- | --- | --- |
+| **on time, %** | 93.8 | 84.3 |
+| seconds from the offer, of the saved payments, until: | | |
+| the first attempt starts | | 0.05, 0.09, 2.3 |
+| the attempt starts that is later committed | | 0.05, 0.10, 3.7 |
+| the vendor accepts | | 0.48, 1.2, 4.9 |
+| the vendor shows "paid" | | 0.65, 1.4, 5.5 |
+| **the payer holds the receipt**; the last one | median 0.75 by a route | 0.67, 1.4, 5.3; 18.5 |
+| the same, by a voucher (30% of them) | 0.082 | 0.11, 0.14, 0.19 |
+| bytes of payments, of all radio bytes | | 22% |
+| reservations started | | 138,402 |
+
+**The payments still wait for nodes.** Of the 550 late ones, 217 have an end without power, 256 have no live path of channels, 37 found no route, 23 locked toward a node out of reach, 14 lacked funds and 3 waited in a queue.
+
+**The simulator's own time,** for the whole `storm --seed 301` on 16 threads of an otherwise idle half of a machine with 32 AMD EPYC cores:
+
+| seconds of real time | preparation | hour 1 | peak hour | hour 3 | the other 12 hours of trade | the night of 9 hours | day |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| what 2 hours for ten days allow | | | | | | | 720 |
+| given channels, day 1 | 120 | 27 | 124 | 52 | 606 | 332 | 1,141 |
+| planned channels, day 1 | 180 | 29 | 106 | 37 | 444 | 248 | 864 |
+
+- Seven of the 16 threads compute by day, and six by night. The others wait for a neighboring cell.
+- Weighting each sample by the inverse of the threads that were busy with it gives nearly the same profile as not weighting it. So by day no single long computation dominates, and the lever is less work of every kind.
+- **A night without a new payment costs three quarters as much a second as the day.** About a sixth of its work is remote payments that search and probe again every few seconds for a day, and more than half is the relaying of packets.
