@@ -12,4 +12,4 @@
 
 **Tests:** `declined_channel_is_offered_again_to_its_proposer`.
 
-**Later find, by a tester of this fix:** Between equal roles, the decliner's `town join` matches the declined proposal, so the channel opens while its proposer sees `offered`. This is open: skipping that proposal at the ledger is not enough, since her wallet keeps its consent and would accept the peer's. `declined_channel_between_equals_waits_for_its_proposer` is expected to fail.
+**Later find, by a tester of this fix:** Between equal roles, the decliner's `town join` matches the declined proposal, so the channel opens while its proposer sees `offered`. The ledger now skips a declined proposal. That alone is not enough, since her wallet keeps its consent, so it also accepts no proposal by itself while her own is declined. The test is `declined_channel_between_equals_waits_for_its_proposer`.

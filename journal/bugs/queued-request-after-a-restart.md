@@ -19,3 +19,5 @@ If the gateway had restarted too, the request was lost without a warning.
 | **send it after a view that shows no higher sequence than the store's (U5a)** | It costs one more sync, in which the node must be in range. A refill or a withdrawal in the first sync raises the sequence too, and the proposal is then dropped with a warning. |
 
 A stored withdrawal is sent at once, since it moves no money. The queue is part of the node and not of the engine, so U5 and U5a have tests on the virtual clock, but no model.
+
+A [later fix](request-lifecycle.md) has replaced this form of U5a.

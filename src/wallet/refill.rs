@@ -1,6 +1,8 @@
 //! `channel refill`.
 
-use anyhow::ensure;
+use std::fs::File;
+
+use anyhow::{Context as _, ensure};
 use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::ChannelId;
 use meshpay_runtime::model::{
@@ -31,13 +33,16 @@ pub(super) async fn refill_channel(
     RefillArgs { id, amount, to }: RefillArgs,
 ) -> anyhow::Result<Outcome> {
     ensure!(amount != Some(0), "the amount of a refill must be at least 0.01");
-    let deposit_cents = match to {
-        Some(cents) => cents,
-        None => {
-            get_channel(client, id).await?.own_deposit_cents.saturating_add(amount.unwrap_or(0))
-        }
-    };
+    // This names the cause if the node or the channel is missing.
+    get_channel(client, id).await?;
+    let _lock = lock_refills(context)?;
+    let old_channel = get_channel(client, id).await?;
+    let deposit_cents =
+        to.unwrap_or(old_channel.own_deposit_cents.saturating_add(amount.unwrap_or(0)));
     let mut channel = client.refill_channel(id, RefillChannelRequest { deposit_cents }).await?;
+    if let Some(note) = describe_replacement(&old_channel, deposit_cents) {
+        context.printer.print_note(&note);
+    }
     for _ in 0..MAX_SYNC_COUNT {
         if find_queued_refill(&channel, deposit_cents).is_none() {
             break;
@@ -77,6 +82,26 @@ pub(super) async fn refill_channel(
     };
     context.printer.print_outcome(&channel, || vec![line]);
     Ok(outcome)
+}
+
+/// Waits for the other runs of this command on the home, since each adds to the deposit that it has read.
+/// Every client can open the token's file. Dropping the result unlocks it.
+fn lock_refills(context: &Context) -> anyhow::Result<File> {
+    let path = context.home.locate_home()?.get_token_path();
+    let file = File::open(&path).and_then(|file| file.lock().map(|()| file));
+    file.with_context(|| format!("cannot lock {}", path.display()))
+}
+
+/// Describes what a request for `deposit_cents` does to the queued refill of `channel`, unless it repeats that.
+fn describe_replacement(channel: &Channel, deposit_cents: u64) -> Option<String> {
+    let queued_cents = channel.refill.as_ref()?.amount_cents?;
+    let added_cents = deposit_cents.saturating_sub(channel.own_deposit_cents);
+    let mut note = format!("This replaces the queued refill of {}.", format_amount(queued_cents));
+    if added_cents < queued_cents {
+        note +=
+            " A gateway that holds that one can deliver it until this device's next ledger sync.";
+    }
+    (added_cents != queued_cents).then_some(note)
 }
 
 /// Returns the queued refill of `channel`, if it raises the own deposit to at least `deposit_cents`.

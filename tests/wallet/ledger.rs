@@ -19,6 +19,7 @@ pub mod old_ledger;
 pub mod operator;
 pub mod proposal_races;
 pub mod proposals;
+pub mod queued_requests;
 pub mod recovery;
 pub mod refills;
 pub mod rejected_actions;

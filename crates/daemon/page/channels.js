@@ -66,9 +66,9 @@ function createProposalRows({ id, phase }, proposal) {
 
 /**
  * A button that opens the form of a refill. The form names the deposit to reach, so a repeat adds nothing.
- * @param {Pick<Channel, "id" | "own_deposit_cents">} channel
+ * @param {{id: string, depositCents: number}} channel `depositCents` includes a queued refill.
  */
-function createRefillControl({ id, own_deposit_cents }) {
+function createRefillControl({ id, depositCents }) {
   const control = createElement("div", { className: "refill" });
   const showButton = () =>
     setChildren(control, createButton(translate("channels.add_money"), showForm));
@@ -79,7 +79,7 @@ function createRefillControl({ id, own_deposit_cents }) {
       if (amountCents === 0) {
         throw new Error(translate("channels.zero_refill"));
       }
-      const request = { deposit_cents: own_deposit_cents + amountCents };
+      const request = { deposit_cents: depositCents + amountCents };
       await callApi(`/v1/channels/${id}/refill`, null, request);
       showButton();
     };
@@ -159,7 +159,10 @@ export function showChannels(root, signal) {
   /** @param {Awaited<ReturnType<typeof load>>} data */
   const show = ({ channels, channelCount, count, reservations }) => {
     const controls = createRefillControls(
-      channels.map(({ id, own_deposit_cents }) => ({ id, own_deposit_cents })),
+      channels.map(({ id, own_deposit_cents, refill }) => ({
+        id,
+        depositCents: own_deposit_cents + (refill?.amount_cents ?? 0),
+      })),
     );
     const focused = document.activeElement;
     setChildren(

@@ -89,11 +89,7 @@ pub(crate) fn plan_pooling(
     let Some(target) = kiosk_channels.iter().max_by_key(|channel| channel.deposits.own) else {
         return Vec::new();
     };
-    let proposals = engine.iter_proposals().filter(|it| it.is_outgoing && it.refusal.is_none());
-    let proposed_amount: Amount = proposals.map(|it| it.own_deposit).sum();
-    let queued_amounts = channels.iter().map(|it| it.deposits.get_queued_amount());
-    let spare_amount = (engine.get_account().1)
-        .saturating_sub(queued_amounts.chain([proposed_amount, kept_amount]).sum());
+    let spare_amount = engine.get_account().1.saturating_sub(kept_amount);
     // A peer with a kiosk channel keeps that one, since no wallet closes it by this policy.
     let closable_channels = (phone_channels.iter())
         .filter(|it| get_own_funds(it) >= MIN_AMOUNT && has_kiosk(it.peer))

@@ -3,13 +3,16 @@
 //! At most one sync of each kind runs. Both have every undecided request, and the first answer ends the other (U3).
 
 mod record;
+mod rejections;
 mod requests;
 
 use std::time::Duration;
 
 use meshpay_base::{Instant, NodeKind};
 use meshpay_protocol::ledger::{AccountView, Action, Epoch, Signed, SyncRequest};
-use meshpay_protocol::{Context, Engine, NodeKey, Store, StoreError, SyncTicket, ViewError};
+use meshpay_protocol::{
+    Context, Engine, NodeKey, Store, StoreError, SyncMode, SyncTicket, ViewError,
+};
 
 pub(crate) use self::requests::LedgerRequest;
 use self::requests::{IncludedRequests, RequestOutcome, RequestQueue};
@@ -102,12 +105,12 @@ pub(crate) struct LedgerSync {
     answers: Vec<Action>,
     /// Whether this boot's last view showed an account.
     has_account: Option<bool>,
-    /// Why the ledger that answered last is not this wallet's.
+    /// Why the ledger that answered or rejected last is not this wallet's.
     pub mismatch: Option<String>,
 }
 
 impl LedgerSync {
-    /// Starts with the requests that a gateway may hold from an earlier boot.
+    /// Starts with the requests that an earlier boot has stored.
     pub fn load(
         now: Instant,
         own_key: NodeKey,
@@ -116,7 +119,7 @@ impl LedgerSync {
         store: &dyn Store,
     ) -> Result<Self, StoreError> {
         let record = engine.get_forwarded_requests(store)?.unwrap_or_default();
-        let requests = RequestQueue::restore(record, own_key, engine.get_sync_sequence());
+        let requests = RequestQueue::restore(record, own_key);
         let is_kiosk = config.kind == NodeKind::Kiosk;
         Ok(Self {
             own_key,
@@ -149,23 +152,30 @@ impl LedgerSync {
         })
     }
 
-    /// Stores the requests that a gateway may hold. Call it before a sealed request or a reply waits for a commit.
+    /// Stores the queued requests. Call it before a sealed request or a reply waits for a commit.
     pub fn store_requests(&mut self, engine: &mut Engine) {
-        self.requests.store_forwarded(engine);
+        self.requests.store_requests(engine);
     }
 
-    pub fn add_request(&mut self, now: Instant, id: RequestId, request: LedgerRequest) {
-        self.queue_request(now, Some(id), request);
+    pub fn add_request(
+        &mut self,
+        engine: &Engine,
+        now: Instant,
+        id: RequestId,
+        request: LedgerRequest,
+    ) {
+        self.queue_request(engine, now, Some(id), request);
     }
 
     /// Adds `request` to every sync until a view decides it. A request without a `client` never fails for lack of a ledger.
     pub fn queue_request(
         &mut self,
+        engine: &Engine,
         now: Instant,
         client: Option<RequestId>,
         request: LedgerRequest,
     ) {
-        self.requests.add_request(client, request);
+        self.requests.add_request(client, request, engine.get_sync_sequence());
         (self.next_at, self.earliest_forward_at, self.needs_expedite) = (now, now, true);
         self.request_forwarded_sync(now);
     }
@@ -242,9 +252,14 @@ impl LedgerSync {
         self.requests.iter_queued()
     }
 
-    /// Returns why the ledger has rejected the last queued request that it has decided.
-    pub fn get_queued_rejection(&self) -> Option<&str> {
-        self.requests.queued_rejection.as_deref()
+    /// Iterates over the undecided requests, also those for which a client waits.
+    pub fn iter_requests(&self) -> impl Iterator<Item = &LedgerRequest> {
+        self.requests.iter_requests()
+    }
+
+    /// Returns why the ledger has rejected queued requests, unless a later one about the same peer has succeeded.
+    pub fn format_queued_rejections(&self) -> Option<String> {
+        self.requests.rejections.format_rejections()
     }
 
     /// Returns when a direct sync is due, or the wait of a client ends.
@@ -383,7 +398,7 @@ impl LedgerSync {
             self.requests.mark_forwarded(now);
             self.sign_sync(engine, enrollment, now)
         } else {
-            self.sign_actions(engine, now, Vec::new(), IncludedRequests::new())
+            self.sign_actions(engine, now, Vec::new(), IncludedRequests::new(), SyncMode::CloseOnly)
         };
         (self.forwarded, self.forward_at) = (Some(running), None);
         self.earliest_forward_at = now + MIN_FORWARDING_INTERVAL;
@@ -408,6 +423,21 @@ impl LedgerSync {
         self.schedule_forwarding(now);
     }
 
+    /// Notes that a gateway has rejected a sync, while the pinned key has certified no known gateway. That key is
+    /// probably mistyped, unless it has signed something for this wallet.
+    pub fn report_unconfirmed_key(&mut self, engine: &Engine) {
+        let is_confirmed = self.viewed_at.is_some()
+            || engine.get_certification().1.is_some()
+            || engine.iter_channels().next().is_some();
+        if let Some(key) = engine.get_ledger_key().filter(|_| !is_confirmed) {
+            self.mismatch = Some(format!(
+                "a gateway's ledger rejects this wallet's requests, so the ledger key {key} may be mistyped. \
+                 Compare it with the `Ledger key` of a kiosk. To correct it, set `ledger_key` in config.toml \
+                 and restart the node"
+            ));
+        }
+    }
+
     /// Applies the `view` that a gateway has delivered. The forwarded sync goes on waiting if it is invalid.
     pub fn finish_forwarded_sync(
         &mut self,
@@ -427,7 +457,8 @@ impl LedgerSync {
         Ok(result)
     }
 
-    fn schedule_forwarding(&mut self, at: Instant) {
+    /// Makes a sync through a gateway due at `at`, unless one is due earlier.
+    pub fn schedule_forwarding(&mut self, at: Instant) {
         self.forward_at = Some(self.forward_at.map_or(at, |old| old.min(at)));
     }
 
@@ -450,7 +481,9 @@ impl LedgerSync {
             self.requests.build_actions(engine, self.own_key, has_account);
         actions.extend(self.answers.iter().cloned());
         enrollment.extend_actions(engine, &mut actions);
-        self.sign_actions(engine, now, actions, requests)
+        let is_restored = self.requests.has_restored_request();
+        let mode = if is_restored { SyncMode::Restored } else { SyncMode::Normal };
+        self.sign_actions(engine, now, actions, requests, mode)
     }
 
     fn sign_actions(
@@ -459,9 +492,10 @@ impl LedgerSync {
         now: Instant,
         actions: Vec<Action>,
         requests: IncludedRequests,
+        mode: SyncMode,
     ) -> (Signed<SyncRequest>, RunningSync) {
-        let (request, ticket) = engine.prepare_sync(now, actions);
-        self.last_sequence = request.body.sequence;
+        let (request, ticket) = engine.prepare_sync(now, actions, mode);
+        self.last_sequence = self.last_sequence.max(request.body.sequence);
         let running = RunningSync {
             ticket,
             started_at: now,
@@ -545,9 +579,11 @@ impl LedgerSync {
         // A gateway or the direct connection can deliver a later sync with the same actions until the ledger has seen that sequence (U5).
         let has_held_successor =
             Some(view.sequence) < self.last_sequence && sync.sequence < self.last_sequence;
-        let is_repeatable = lacks_report || is_overtaken || has_held_successor;
+        // The ledger may have rejected this boot's requests only for the old sequence (U5a).
+        let has_old_sequence = sync.ticket.mode == SyncMode::Restored;
+        let is_repeatable = lacks_report || is_overtaken || has_held_successor || has_old_sequence;
         self.requests.handle_view(&sync.requests, view, is_repeatable);
-        if !view.rejections.is_empty() {
+        if !view.rejections.is_empty() && !has_old_sequence {
             // Repeating a rejected action at once would only be rejected again.
             self.earliest_at = now + MIN_RETRY_INTERVAL;
             self.earliest_forward_at = self.earliest_at;

@@ -63,6 +63,9 @@ struct RefillRecord {
     outflows: Outflows,
     #[n(3)]
     deposits: DailyDeposits,
+    /// Whether the direct syncs have failed for [`MIN_OUTAGE_DURATION`], and none has succeeded since.
+    #[cbor(n(4), default)]
+    is_outage: bool,
 }
 
 #[derive(Debug)]
@@ -75,6 +78,8 @@ pub(crate) struct RefillPolicy {
     backoff_ends: BTreeMap<ChannelId, Instant>,
     /// When the first direct sync has failed since the last one that succeeded.
     offline_since: Option<Instant>,
+    /// Whether a refill was due at the last view, which was in no outage.
+    has_withheld_refill: bool,
 }
 
 impl RefillPolicy {
@@ -89,21 +94,42 @@ impl RefillPolicy {
             result => result?.unwrap_or_default(),
         };
         let (accepted_ids, backoff_ends) = Default::default();
-        Ok(Self { options, record, accepted_ids, backoff_ends, offline_since: None })
+        Ok(Self {
+            options,
+            record,
+            accepted_ids,
+            backoff_ends,
+            offline_since: None,
+            has_withheld_refill: false,
+        })
     }
 
     /// Notes the result of a direct sync, after its view has been handled.
-    pub fn record_connection(&mut self, now: Instant, is_online: bool) {
+    pub fn record_connection(&mut self, engine: &mut Engine, now: Instant, is_online: bool) {
         self.offline_since = (!is_online).then(|| self.offline_since.unwrap_or(now));
+        let is_outage = !is_online && self.is_outage(now);
+        if std::mem::replace(&mut self.record.is_outage, is_outage) != is_outage {
+            engine.put_refill_record(&self.record);
+        }
+    }
+
+    fn is_outage(&self, now: Instant) -> bool {
+        self.record.is_outage
+            || self.offline_since.is_some_and(|since| now - since >= MIN_OUTAGE_DURATION)
+    }
+
+    /// Returns when the refills that the last view has withheld become due, if the connection stays down.
+    pub fn find_withheld_refill_time(&self) -> Option<Instant> {
+        let since = self.offline_since.filter(|_| self.has_withheld_refill)?;
+        Some(since + MIN_OUTAGE_DURATION)
     }
 
     /// Queues the refills that are due, and returns the proposals to accept. It leaves the account the
-    /// `planned` deposits of the roster, and those of the kiosk's own proposals. `queued_ids` are the channels whose
-    /// proposal or acceptance no view has decided.
+    /// `promised` deposits. `queued_ids` are the channels with a request that no view has decided.
     pub fn handle_view(
         &mut self,
         engine: &mut Engine,
-        planned: Amount,
+        promised: Amount,
         queued_ids: &BTreeSet<ChannelId>,
         now: Instant,
     ) -> Vec<Opening> {
@@ -117,26 +143,30 @@ impl RefillPolicy {
         self.decide_deposits(engine, queued_ids, now);
         let channels =
             Vec::from_iter(engine.iter_channels().filter(|it| it.is_usable() && !it.is_private));
-        let proposed = engine.iter_proposals().filter(|it| it.is_outgoing && it.refusal.is_none());
-        let queued = channels.iter().map(|channel| channel.deposits.get_queued_amount());
-        let promised: Amount =
-            proposed.map(|it| it.own_deposit).chain(queued).chain([planned]).sum();
         let mut budget_cents = self.compute_budget(account_balance.saturating_sub(promised).0);
-        let openings = self.select_proposals(engine, &mut budget_cents);
+        let openings = self.select_proposals(engine, queued_ids, &mut budget_cents);
 
         let samples = (channels.iter())
             .map(|it| (it.id, (!engine.is_copy_lost(it.id)).then(|| compute_sent_cents(it))));
         let outflows = self.record.outflows.add_sample(time, samples);
+        // A new request would include the amount of a superseded one.
         let channels =
-            Vec::from_iter(channels.iter().filter(|it| !self.backoff_ends.contains_key(&it.id)));
+            Vec::from_iter((channels.iter()).filter(|it| {
+                !self.backoff_ends.contains_key(&it.id) && !it.deposits.is_superseded
+            }));
         let demands = Vec::from_iter(channels.iter().map(|channel| Demand {
             available: (channel.own_balance.0 + channel.deposits.get_queued_amount().0) as f64,
             deposit: channel.deposits.own.0 as f64,
             daily_outflow: outflows.get_daily_cents(channel.id),
         }));
-        let is_outage = self.offline_since.is_some_and(|since| now - since >= MIN_OUTAGE_DURATION);
-        let refill_cents = if is_outage || !self.options.only_in_outage { budget_cents } else { 0 };
-        for (channel, cents) in channels.iter().zip(allocate_budget(&demands, refill_cents)) {
+        let mut additions = allocate_budget(&demands, budget_cents);
+        self.has_withheld_refill = self.options.only_in_outage
+            && !self.is_outage(now)
+            && additions.iter().any(|cents| *cents >= MIN_REFILL_CENTS);
+        if self.has_withheld_refill {
+            additions.clear();
+        }
+        for (channel, cents) in channels.iter().zip(additions) {
             let deposit =
                 Amount(channel.deposits.own.0 + channel.deposits.get_queued_amount().0 + cents);
             if cents >= MIN_REFILL_CENTS && engine.refill_channel(channel.id, deposit).is_ok() {
@@ -164,7 +194,9 @@ impl RefillPolicy {
         });
         self.backoff_ends.retain(|_, end| now < *end);
         for id in refused_ids {
-            if get_view(id).refusal.is_some_and(|it| it != RefillRefusal::InsufficientBalance) {
+            if get_view(id).refusal.is_some_and(|it| {
+                !matches!(it, RefillRefusal::InsufficientBalance | RefillRefusal::Superseded)
+            }) {
                 self.backoff_ends.insert(id, now + REFUSAL_BACKOFF);
             }
         }
@@ -180,7 +212,12 @@ impl RefillPolicy {
     }
 
     /// Returns the newcomers' proposals that fit the limits, and takes their deposits from `budget_cents`.
-    fn select_proposals(&mut self, engine: &Engine, budget_cents: &mut u64) -> Vec<Opening> {
+    fn select_proposals(
+        &mut self,
+        engine: &Engine,
+        queued_ids: &BTreeSet<ChannelId>,
+        budget_cents: &mut u64,
+    ) -> Vec<Opening> {
         let proposals = Vec::from_iter(
             engine
                 .iter_proposals()
@@ -199,6 +236,7 @@ impl RefillPolicy {
                 .any(|party| party.key != proposal.peer.key && party.kind == NodeKind::Kiosk);
             if proposal.own_deposit.0 <= max_cents
                 && is_named_as_kiosk
+                && !queued_ids.contains(&proposal.id)
                 && self.accepted_ids.len() < slot_count
                 && self.accepted_ids.insert(proposal.id)
             {

@@ -296,7 +296,14 @@ impl Uplink {
                     self.handle_offer(UplinkContext { engine, sync, peers }, offer)?;
                 }
             }
-            UplinkMessage::SyncHint(_) if !sync.is_offline() => {}
+            // A sender that needs a gateway shows an outage, whose window may end before the next regular sync.
+            UplinkMessage::SyncHint(offer) if !sync.is_offline() => {
+                if offer.announcement.signer != sender
+                    && self.hint_bucket.try_consume(now, HINT_RATE, 1)
+                {
+                    sync.request_sync(now);
+                }
+            }
             UplinkMessage::SyncHint(offer) => {
                 if !self.hint_bucket.try_consume(now, HINT_RATE, 1) {
                     return Err(Rejection::RequestRateLimit);
@@ -328,7 +335,12 @@ impl Uplink {
                 id,
                 expects_window,
             )?,
-            UplinkMessage::Rejected(id) => self.requester.handle_rejected(now, sync, sender, id)?,
+            UplinkMessage::Rejected(id) => {
+                self.requester.handle_rejected(now, sync, sender, id)?;
+                if !self.directory.has_certified_gateway() {
+                    sync.report_unconfirmed_key(engine);
+                }
+            }
             UplinkMessage::Answer { id, answer, is_online } => {
                 let view = self.requester.open_answer(engine, id, &answer)?;
                 return Ok(Some(GatewayAnswer { view, gateway: sender, is_online }));

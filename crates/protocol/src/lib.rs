@@ -38,8 +38,8 @@ pub use engine::holdings::Holdings;
 pub use engine::paid_ids::{PaidIdPage, PaidRecord, PaidTerms};
 pub use engine::{
     Admission, Context, Defect, Effect, Engine, EngineConfig, Experiments, FundingHop,
-    FundingLimits, HistoryScope, HubChannelView, LockOffer, Outgoing, RequestError, SyncTicket,
-    Topic, UnpaidWitness, ViewError,
+    FundingLimits, HistoryScope, HubChannelView, LockOffer, Outgoing, RequestError, SyncMode,
+    SyncTicket, Topic, UnpaidWitness, ViewError,
 };
 pub use failure::Party;
 pub use keys::{Identity, MAC_BYTES, NodeKey, SharedSecret, Signature};

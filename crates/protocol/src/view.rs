@@ -65,6 +65,8 @@ pub struct DepositView {
     pub peer: Amount,
     /// The value of `own` that this node has asked for, until the ledger certifies or refuses it.
     pub queued: Option<Amount>,
+    /// Whether the node no longer asks for `queued`, and the next sync will make its refusal final (U5a).
+    pub is_superseded: bool,
     /// Why the ledger has refused this node's last request.
     pub refusal: Option<RefillRefusal>,
     /// The part of [`ChannelView::own_balance`] that no lock can spend until the peer endorses its refill (D3b).

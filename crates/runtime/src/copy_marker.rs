@@ -52,8 +52,8 @@ pub(crate) fn is_channel_list_copy(home: &Home) -> bool {
 
 /// Reads the channel list for a boot, marks it as restored if it is a copy, and gives it a copy marker.
 /// `has_history` says whether the store has a history entry, which takes a channel.
-/// Fails without a write if a new or copied list is not that of `key`, or if the list has another key than `ledger_key`,
-/// or only channels of another.
+/// Fails without a write if a new or copied list is not that of `key`, or if the list has a confirmed key other than
+/// `ledger_key`, or only channels of another.
 pub(crate) fn load_channel_list(
     home: &Home,
     key: NodeKey,
@@ -71,6 +71,10 @@ pub(crate) fn load_channel_list(
     };
     let (mut list, id) =
         ChannelList::decode_with_copy_marker(&bytes).map_err(HomeError::wrap_invalid(&path))?;
+    if list.credential.is_none() && list.channels.is_empty() && list.ledger_time.0 == 0 {
+        // The listed key has signed nothing for this wallet, so `ledger_key` may correct a mistyped one.
+        list.ledger_key = ledger_key.or(list.ledger_key);
+    }
     if let Some((listed, given)) =
         list.ledger_key.zip(ledger_key).filter(|(listed, given)| listed != given)
     {

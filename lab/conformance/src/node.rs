@@ -10,8 +10,8 @@ use meshpay_protocol::state::BootNonce;
 use meshpay_protocol::{
     Admission, Amount, ChannelId, Context, Effect, Engine, EngineConfig, IdUse, Identity,
     InvoiceId, InvoiceStatus, LockOffer, MemoryStore, Message, NodeKey, Order, PaymentId,
-    ReleaseCause, RequestError, ReservationId, ReservationOrder, RouteHop, SyncTicket, Topic,
-    ViewError, WriteBatch,
+    ReleaseCause, RequestError, ReservationId, ReservationOrder, RouteHop, SyncMode, SyncTicket,
+    Topic, ViewError, WriteBatch,
 };
 
 use crate::TIMEOUT;
@@ -221,7 +221,9 @@ impl Node {
             Input::Refill { channel, deposit } => _ = engine.refill_channel(channel, deposit),
             Input::SyncFailure => engine.handle_sync_failure(),
             Input::QueryChannel(peer) => engine.query_channel(peer),
-            Input::PrepareSync => _ = engine.prepare_sync(now.monotonic, Vec::new()),
+            Input::PrepareSync => {
+                _ = engine.prepare_sync(now.monotonic, Vec::new(), SyncMode::Normal)
+            }
             Input::View { ticket, view, is_trusted } => {
                 match engine.handle_account_view(context, &ticket, &view) {
                     Err(error @ (ViewError::Recovering | ViewError::OldDatabase(_))) => {

@@ -1,28 +1,7 @@
 //! False or missing answers of the wallet page.
 
-use crate::ledger::refills::start_funded_line;
 use crate::support::browser::Browser;
 use crate::support::network::start_single_node;
-
-#[tokio::test]
-#[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "the second refill has replaced the first")]
-async fn second_refill_adds_to_the_queued_one() {
-    let (mut network, _) = start_funded_line(2, 0);
-    network.kill_ledger();
-    let browser = Browser::open_wallet(&network.nodes[0]).await;
-    browser.click_label("Channels").await;
-    for (amount, totals) in [("30", ["30.00", "30.00"]), ("7", ["7.00", "37.00"])] {
-        browser.click_label("Add money").await;
-        browser.fill_field("amount", amount).await;
-        browser.click_label("Refill").await;
-        wait_for_any_text(&browser, totals.map(|it| format!("A refill of {it} is queued"))).await;
-    }
-    assert!(
-        browser.read_view().await.contains("37.00"),
-        "the second refill has replaced the first"
-    );
-}
 
 #[tokio::test]
 #[ignore = "needs chromium and chromedriver"]

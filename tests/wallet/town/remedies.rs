@@ -258,10 +258,13 @@ fn join_after_decline(is_withdrawn: bool) -> Town {
 }
 
 #[test]
-#[should_panic(expected = "the channel has opened while it was offered")]
 fn declined_channel_between_equals_waits_for_its_proposer() {
-    let state = get_planned_state(&join_after_decline(false), "ana");
+    let town = join_after_decline(false);
+    (0..2).for_each(|_| _ = town.nodes["ana"].run_json(&["channel", "sync"]));
+    let state = get_planned_state(&town, "ana");
     assert_eq!(state, "offered", "the channel has opened while it was offered");
+    town.join_all(&["ana"]);
+    assert_eq!(get_planned_state(&town, "ana"), "opened");
 }
 
 #[test]

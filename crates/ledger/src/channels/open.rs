@@ -14,6 +14,12 @@ use crate::records::{Channel, Proposal, RecordKey, Stage};
 use crate::state::{LedgerState, remove_from_index};
 use crate::wire::{Cause, Provisioned};
 
+impl Proposal {
+    fn is_acceptable_with(&self, opening: &Opening) -> bool {
+        self.opening == *opening && self.refusal != Some(ProposalRefusal::Declined)
+    }
+}
+
 impl LedgerState {
     /// Funds both deposits of each agreement with new money and opens its channel, unless it
     /// exists. The caller authenticates the operator. Signatures are processed in parallel.
@@ -61,6 +67,8 @@ impl LedgerState {
     }
 
     /// Records the requester's signature of `opening`, and opens the channel if it is the second.
+    ///
+    /// A proposal that the requester has declined does not count: its proposer was told that it will not open.
     pub(crate) fn agree(
         &mut self,
         requester: NodeKey,
@@ -74,9 +82,8 @@ impl LedgerState {
         }
         self.check_signed_opening(requester, opening, &signature)?;
         let peer = opening.parties[side.opposite()].key;
-        let Some(proposal) =
-            self.find_proposal(&peer, &requester).filter(|p| p.opening == *opening)
-        else {
+        let incoming = self.find_proposal(&peer, &requester);
+        let Some(proposal) = incoming.filter(|it| it.is_acceptable_with(opening)) else {
             let proposal =
                 Proposal { recipient: peer, opening: opening.clone(), signature, refusal: None };
             return self.insert_proposal(&opening.parties[side], proposal);
@@ -94,7 +101,8 @@ impl LedgerState {
         signature: Signature,
         identity: &Identity,
     ) -> Result<(), ActionError> {
-        let is_proposed = self.iter_proposals_to(&requester).any(|it| it.opening == *opening);
+        let is_proposed =
+            self.iter_proposals_to(&requester).any(|it| it.is_acceptable_with(opening));
         if !is_proposed && !self.has_channel(opening) {
             return Err(ActionError::UnknownProposal(opening.to_channel_id()));
         }

@@ -9,6 +9,7 @@ use meshpay_protocol::state::Opening;
 use meshpay_protocol::{Amount, Engine, NodeKey, ProposalView};
 
 use super::record::StoredRequest;
+use super::rejections::{QueuedRejections, has_same_parties};
 use crate::api::ApiError;
 use crate::api::io::RequestId;
 
@@ -30,8 +31,9 @@ pub(crate) enum LedgerRequest {
 }
 
 impl LedgerRequest {
-    fn is_opening(&self) -> bool {
-        matches!(self, Self::Open(_) | Self::Accept(_))
+    /// Returns the opening that the request agrees to.
+    pub fn get_agreed_opening(&self) -> Option<&Opening> {
+        self.get_opening().filter(|_| !matches!(self, Self::Cancel(_)))
     }
 
     /// Returns the opening that the request is about.
@@ -63,9 +65,10 @@ struct PendingRequest {
     is_forwarded: bool,
     /// Whether a gateway keeps the request for a later window.
     is_stored: bool,
-    /// The node's sequence in the store that this proposal or acceptance comes from, until the first view of this boot.
-    /// A higher one at the ledger may belong to a withdrawal that an old store lacks, so the action waits for that view.
-    restored_sequence: Option<u64>,
+    /// The node's sequence when the request was made. A higher one at the ledger may have decided or withdrawn it.
+    sequence: u64,
+    /// Whether an earlier boot has stored the request, and no view has arrived since (U5a).
+    is_restored: bool,
 }
 
 impl PendingRequest {
@@ -83,47 +86,63 @@ pub(super) struct RequestQueue {
     outcomes: Vec<RequestOutcome>,
     /// Whether the node knows a gateway.
     pub has_gateway: bool,
-    /// Why the ledger has rejected the last queued request that it has decided.
-    pub queued_rejection: Option<String>,
+    pub rejections: QueuedRejections,
     /// The content of the store's record.
     record: Vec<StoredRequest>,
 }
 
 impl RequestQueue {
-    /// Queues the requests in `record`, which an earlier boot has stored together with the sync `sequence`.
-    pub fn restore(record: Vec<StoredRequest>, own_key: NodeKey, sequence: u64) -> Self {
+    /// Queues the requests in `record`, which an earlier boot has stored.
+    pub fn restore(record: Vec<StoredRequest>, own_key: NodeKey) -> Self {
         let mut queue = Self::default();
-        for request in record.iter().filter_map(|it| it.to_request(own_key)) {
-            queue.add_request(None, request);
+        for (request, sequence) in record.iter().filter_map(|it| it.to_request(own_key)) {
+            queue.add_request(None, request, sequence);
         }
         for pending in queue.requests.values_mut() {
-            pending.is_forwarded = true;
-            pending.restored_sequence = pending.request.is_opening().then_some(sequence);
+            (pending.is_forwarded, pending.is_restored) = (true, true);
         }
-        Self { record, ..queue }
+        let rejections = record.iter().filter_map(StoredRequest::get_rejection).cloned().collect();
+        Self { record, rejections: QueuedRejections::new(rejections), ..queue }
     }
 
-    /// Stores the requests that a gateway may hold with the next commit of `engine`, if they have changed (U5).
-    pub fn store_forwarded(&mut self, engine: &mut Engine) {
-        let forwarded = self.requests.values().filter(|it| it.is_forwarded);
-        let record =
-            Vec::from_iter(forwarded.filter_map(|it| StoredRequest::from_request(&it.request)));
-        if record != self.record {
+    /// Stores the requests that are queued or that a gateway may hold, and the rejections, with the next commit of
+    /// `engine`, if they have changed (U5).
+    pub fn store_requests(&mut self, engine: &mut Engine) {
+        let kept = self.requests.values().filter(|it| it.client.is_none() || it.is_forwarded);
+        let mut record = Vec::from_iter(
+            kept.filter_map(|it| StoredRequest::from_request(&it.request, it.sequence)),
+        );
+        let rejections = self.rejections.get_entries();
+        let (old_requests, old_rejections) =
+            self.record.split_at(self.record.partition_point(|it| it.get_rejection().is_none()));
+        if record != old_requests
+            || !old_rejections.iter().filter_map(StoredRequest::get_rejection).eq(rejections)
+        {
+            record.extend(rejections.iter().cloned().map(StoredRequest::Rejected));
             engine.put_forwarded_requests(&record);
             self.record = record;
         }
     }
 
-    /// Adds `request`. It replaces the queued requests about the same pair, as its action does at the ledger.
-    pub fn add_request(&mut self, client: Option<RequestId>, request: LedgerRequest) {
-        let get_keys =
-            |it: &LedgerRequest| it.get_opening().map(|it| it.parties.map(|party| party.key));
+    /// Adds `request`, which is made at the node's `sequence`. It replaces the queued requests about the same pair, as
+    /// its action does at the ledger.
+    pub fn add_request(
+        &mut self,
+        client: Option<RequestId>,
+        request: LedgerRequest,
+        sequence: u64,
+    ) {
         let replaced = self.requests.extract_if(.., |_, old| {
             old.client.is_none()
-                && !matches!(old.request, LedgerRequest::Cancel(_))
-                && get_keys(&old.request) == get_keys(&request)
+                && match (old.request.get_agreed_opening(), request.get_opening()) {
+                    (Some(old_opening), Some(opening)) => has_same_parties(old_opening, opening),
+                    (_, opening) => opening.or(old.request.get_opening()).is_none(),
+                }
         });
-        let is_forwarded = replaced.filter(|(_, old)| old.is_forwarded).count() > 0;
+        // The replacement has had an effect, so the client of `request` must not be told that it has failed.
+        let is_forwarded =
+            replaced.filter(|(_, old)| old.is_forwarded || request.get_opening().is_some()).count()
+                > 0;
         self.request_count += 1;
         let pending = PendingRequest {
             request,
@@ -132,9 +151,14 @@ impl RequestQueue {
             error: None,
             is_forwarded,
             is_stored: false,
-            restored_sequence: None,
+            sequence,
+            is_restored: false,
         };
         self.requests.insert(self.request_count, pending);
+    }
+
+    pub fn has_restored_request(&self) -> bool {
+        self.requests.values().any(|it| it.is_restored)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -162,9 +186,8 @@ impl RequestQueue {
         has_account: bool,
     ) -> (Vec<Action>, IncludedRequests) {
         let (mut actions, mut included) = (Vec::new(), IncludedRequests::new());
-        for (number, PendingRequest { request, restored_sequence, .. }) in &self.requests {
-            let is_sendable =
-                restored_sequence.is_none() && (has_account || !needs_account(request, own_key));
+        for (number, PendingRequest { request, .. }) in &self.requests {
+            let is_sendable = has_account || !needs_account(request, own_key);
             let action = make_action(engine, request).filter(|_| is_sendable);
             included.insert(*number, action.is_some().then_some(actions.len() as u32));
             actions.extend(action);
@@ -216,22 +239,36 @@ impl RequestQueue {
         view: &AccountView,
         is_repeatable: bool,
     ) {
+        self.rejections.remove_expired(view.time);
         for (number, action_index) in included {
             let Some(pending) = self.requests.get_mut(number) else { continue };
-            if let Some(sequence) = pending.restored_sequence.take() {
-                if view.sequence > sequence {
-                    let result = check_superseded_request(&pending.request, view);
-                    self.finish_request(*number, result);
-                }
+            let rejection = find_rejection(view, *action_index);
+            let is_superseded = std::mem::take(&mut pending.is_restored)
+                && view.sequence > pending.sequence
+                && (action_index.is_none() || rejection.is_some());
+            let result = if is_superseded {
+                check_superseded_request(&pending.request, view, rejection)
             } else if action_index.is_none() && needs_account(&pending.request, view.account) {
                 match check_account(pending.request.clone(), view) {
-                    Ok(request) => pending.request = request,
-                    Err(error) => self.finish_request(*number, Err(error)),
+                    Ok(request) => {
+                        pending.request = request;
+                        continue;
+                    }
+                    Err(error) => Err(error),
                 }
-            } else if !is_repeatable || find_rejection(view, *action_index).is_none() {
-                let result = check_request(&pending.request, *action_index, view);
-                self.finish_request(*number, result);
+            } else if is_repeatable && rejection.is_some() {
+                continue;
+            } else {
+                check_request(&pending.request, rejection, view)
+            };
+            match (pending.request.get_opening(), &result) {
+                (Some(opening), Ok(())) => self.rejections.remove_rejection(opening),
+                (Some(opening), Err(error)) if pending.client.is_none() => {
+                    self.rejections.insert_rejection(opening, error, view.time)
+                }
+                _ => {}
             }
+            self.finish_request(*number, result);
         }
     }
 
@@ -282,14 +319,7 @@ impl RequestQueue {
     fn finish_request(&mut self, number: u64, result: Result<(), ApiError>) {
         let PendingRequest { request, client, .. } =
             self.requests.remove(&number).expect("the request is pending");
-        match client {
-            Some(id) => self.outcomes.push((id, result.map(|()| request))),
-            None => {
-                let opening = request.get_opening().map(Opening::to_channel_id);
-                let describe = |(id, error)| format!("channel {id}: {error}");
-                self.queued_rejection = opening.zip(result.err()).map(describe);
-            }
-        }
+        self.outcomes.extend(client.map(|id| (id, result.map(|()| request))));
     }
 }
 
@@ -333,26 +363,38 @@ fn check_account(request: LedgerRequest, view: &AccountView) -> Result<LedgerReq
     Ok(request)
 }
 
-/// Whether `view` shows the effect of a `request` from an earlier boot, which a later sync has superseded.
-fn check_superseded_request(request: &LedgerRequest, view: &AccountView) -> Result<(), ApiError> {
-    let channels = view.channels.iter().map(|it| &it.certificate.body.opening);
-    let own_proposals = (view.proposals.iter())
-        .filter(|it| it.opening.find_side(&view.account) == Some(it.proposer));
-    let mut openings = channels.chain(own_proposals.map(|it| &it.opening));
-    if openings.any(|opening| Some(opening) == request.get_opening()) {
-        return Ok(());
+/// Whether `view` shows the effect of a `request` from an earlier boot, which the node must not repeat (U5a).
+/// `rejection` is the ledger's answer to it in this boot, if it was sent.
+fn check_superseded_request(
+    request: &LedgerRequest,
+    view: &AccountView,
+    rejection: Option<&Rejection>,
+) -> Result<(), ApiError> {
+    let has_effect = if let LedgerRequest::Cancel(proposal) = request {
+        view.proposals.iter().all(|it| it.opening != proposal.opening)
+    } else {
+        let channels = view.channels.iter().map(|it| &it.certificate.body.opening);
+        let own_proposals = (view.proposals.iter())
+            .filter(|it| it.opening.find_side(&view.account) == Some(it.proposer));
+        let mut openings = channels.chain(own_proposals.map(|it| &it.opening));
+        openings.any(|opening| Some(opening) == request.get_opening())
+    };
+    if has_effect {
+        return check_request(request, None, view);
     }
-    let message = "a later sync has superseded this request from before the node's restart";
-    Err(ApiError::LedgerRejected(message.to_owned()))
+    let cause = rejection.map_or("a later sync has voided it", |it| &it.message);
+    Err(ApiError::LedgerRejected(format!(
+        "this request from before the node's restart is superseded or refused: {cause}"
+    )))
 }
 
-/// Whether the sync that ended with `view` has carried out `request`.
+/// Whether the sync that ended with `view`, and with `rejection` for `request`, has carried that out.
 fn check_request(
     request: &LedgerRequest,
-    action_index: Option<u32>,
+    rejection: Option<&Rejection>,
     view: &AccountView,
 ) -> Result<(), ApiError> {
-    if let Some(rejection) = find_rejection(view, action_index) {
+    if let Some(rejection) = rejection {
         return Err(ApiError::LedgerRejected(rejection.message.clone()));
     }
     let LedgerRequest::Cancel(proposal) = request else { return Ok(()) };

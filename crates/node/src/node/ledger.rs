@@ -1,8 +1,11 @@
 //! Joins the ledger syncs with the driver's connection and with the gateways.
 
+use std::collections::BTreeMap;
+
 use meshpay_base::{Instant, Now};
 use meshpay_protocol::ledger::{AccountView, Proposal, Signed};
-use meshpay_protocol::{ProposalView, Store, StoreError};
+use meshpay_protocol::state::Opening;
+use meshpay_protocol::{Amount, ProposalView, Store, StoreError};
 
 use super::Node;
 use crate::api::io::{Output, SyncError};
@@ -52,6 +55,7 @@ impl Node {
         let context =
             UplinkContext { engine: &mut self.engine, sync: &mut self.ledger_sync, peers };
         self.uplink.run_due_work(context, &mut self.town.enrollment);
+        let outcomes = self.ledger_sync.take_outcomes(instant);
         self.ledger_sync.store_requests(&mut self.engine);
         while let Some(action) = self.uplink.poll_action() {
             match action {
@@ -65,7 +69,7 @@ impl Node {
                 UplinkAction::AwaitCommit(id) => self.outputs.await_commit(&mut self.engine, id),
             }
         }
-        for (id, outcome) in self.ledger_sync.take_outcomes(instant) {
+        for (id, outcome) in outcomes {
             let result = outcome.map(|request| self.make_ledger_response(now, store, request));
             self.emit_when_durable(Output::Reply { id, result });
         }
@@ -106,7 +110,7 @@ impl Node {
             timer.record_connection(now.monotonic, self.ledger_sync.is_online());
         }
         if let Some(policy) = &mut self.refill_policy {
-            policy.record_connection(now.monotonic, self.ledger_sync.is_online());
+            policy.record_connection(&mut self.engine, now.monotonic, self.ledger_sync.is_online());
         }
         Ok(())
     }
@@ -146,15 +150,42 @@ impl Node {
         }
     }
 
-    fn run_refill_policy(&mut self, now: Instant) {
-        let Some(policy) = &mut self.refill_policy else { return };
-        let requests = self.ledger_sync.iter_queued_requests();
-        let queued_ids =
-            requests.filter_map(|it| Some(it.get_opening()?.to_channel_id())).collect();
-        let planned = self.town.enrollment.sum_unopened_deposits(&self.engine);
-        for opening in policy.handle_view(&mut self.engine, planned, &queued_ids, now) {
-            self.ledger_sync.queue_request(now, None, LedgerRequest::Accept(opening));
+    /// Returns what the proposals, the undecided requests, the queued refills and the roster will take from the account.
+    pub(super) fn sum_promised_deposits(&self) -> Amount {
+        let proposals = Vec::from_iter(
+            self.engine.iter_proposals().filter(|it| it.is_outgoing && it.refusal.is_none()),
+        );
+        let proposed = proposals.iter().map(|it| &it.opening);
+        // At most one channel opens with each peer.
+        let mut deposits_by_peer = BTreeMap::new();
+        let agreed = self.ledger_sync.iter_requests().filter_map(LedgerRequest::get_agreed_opening);
+        for opening in proposed.chain(agreed) {
+            let Some(side) = opening.find_side(&self.key) else { continue };
+            let peer = opening.parties[side.opposite()].key;
+            let deposit = deposits_by_peer.entry(peer).or_insert(Amount::ZERO);
+            *deposit = opening.parties[side].deposit.max(*deposit);
         }
+        let channels = self.engine.iter_channels().filter(|it| it.is_usable());
+        let refills = channels.map(|it| it.deposits.get_queued_amount());
+        let planned = self.town.enrollment.sum_unopened_deposits(&self.engine);
+        deposits_by_peer.into_values().chain(refills).fold(planned, Amount::saturating_add)
+    }
+
+    fn run_refill_policy(&mut self, now: Instant) {
+        let Some(mut policy) = self.refill_policy.take() else { return };
+        let openings = self.ledger_sync.iter_requests().filter_map(LedgerRequest::get_opening);
+        let queued_ids = openings.map(Opening::to_channel_id).collect();
+        let promised = self.sum_promised_deposits();
+        for opening in policy.handle_view(&mut self.engine, promised, &queued_ids, now) {
+            let request = LedgerRequest::Accept(opening);
+            self.ledger_sync.queue_request(&self.engine, now, None, request);
+        }
+        if let Some(at) =
+            policy.find_withheld_refill_time().filter(|_| self.ledger_sync.is_offline())
+        {
+            self.ledger_sync.schedule_forwarding(at);
+        }
+        self.refill_policy = Some(policy);
     }
 
     /// Sends `outgoing` below every payment. Between the ends of a closing channel it is carried if it has no live route,

@@ -18,7 +18,7 @@ impl Node {
             || self.ledger_sync.iter_queued_requests().next().is_some();
         // Without a queued request, the search for a gateway would back off to one query a day.
         if !is_requested && !self.list_pooling_steps(now).is_empty() {
-            self.ledger_sync.queue_request(now, None, LedgerRequest::Synchronize);
+            self.ledger_sync.queue_request(&self.engine, now, None, LedgerRequest::Synchronize);
         }
     }
 
@@ -38,14 +38,15 @@ impl Node {
     }
 
     fn list_pooling_steps(&self, now: Instant) -> Vec<PoolingStep> {
-        // The engine does not know what a queued proposal will take from the account.
+        // A close is irreversible, so it waits until the ledger has decided the user's requests.
         if !self.pooling_timer.as_ref().is_some_and(PoolingTimer::is_outage)
             || self.ledger_sync.iter_request_peers().next().is_some()
+            || self.engine.iter_channels().any(|channel| channel.deposits.is_superseded)
         {
             return Vec::new();
         }
         let kept_amount = Amount(self.config.refills.min_account_cents)
-            .saturating_add(self.town.enrollment.sum_unopened_deposits(&self.engine));
+            .saturating_add(self.sum_promised_deposits());
         let peers = PeerView::new(now, &self.transport, &self.peers.reachability);
         let planned_ids = self.town.enrollment.list_planned_ids();
         plan_pooling(&self.engine, kept_amount, &planned_ids, peers, |peer: NodeKey| {

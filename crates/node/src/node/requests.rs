@@ -231,6 +231,7 @@ impl Node {
                 // The channel may open although the ledger's answer is lost.
                 self.transport.remember_key(peer.key);
                 self.ledger_sync.add_request(
+                    &self.engine,
                     now.monotonic,
                     request_id,
                     LedgerRequest::Open(opening),
@@ -248,7 +249,7 @@ impl Node {
                 } else {
                     LedgerRequest::Accept(proposal.opening)
                 };
-                self.ledger_sync.add_request(now.monotonic, request_id, request);
+                self.ledger_sync.add_request(&self.engine, now.monotonic, request_id, request);
                 return Ok(None);
             }
             Request::RefillChannel { id, deposit } => {
@@ -263,7 +264,7 @@ impl Node {
                 // A proposal stays listed until the next sync, also if its channel has opened.
                 if let (None, Some(proposal)) = (self.describe_channel(id), proposal) {
                     let request = LedgerRequest::Cancel(Box::new(proposal));
-                    self.ledger_sync.add_request(now.monotonic, request_id, request);
+                    self.ledger_sync.add_request(&self.engine, now.monotonic, request_id, request);
                     return Ok(None);
                 }
                 if mode == CloseMode::Forced {
@@ -354,7 +355,12 @@ impl Node {
             }
             Request::GetTownStatus => Response::TownStatus(self.get_town_status(now.monotonic)?),
             Request::SyncLedger => {
-                self.ledger_sync.add_request(now.monotonic, request_id, LedgerRequest::Synchronize);
+                self.ledger_sync.add_request(
+                    &self.engine,
+                    now.monotonic,
+                    request_id,
+                    LedgerRequest::Synchronize,
+                );
                 return Ok(None);
             }
         }))
@@ -597,7 +603,7 @@ impl Node {
             contact: contact.to_string(),
             ledger_key: self.engine.get_ledger_key(),
             ledger_route: self.get_ledger_route(now.monotonic),
-            queued_rejection: self.ledger_sync.get_queued_rejection().map(str::to_owned),
+            queued_rejection: self.ledger_sync.format_queued_rejections(),
             funds: compute_funds(&wallet),
             ledger_mismatch: self.ledger_sync.mismatch.clone(),
             has_automatic_reservations: self.policy_driver.policy.is_enabled(),

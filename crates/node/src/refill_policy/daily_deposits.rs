@@ -34,11 +34,12 @@ impl DailyDeposits {
         self.total_cents
     }
 
-    /// Starts a new total if `time` is on a later day.
+    /// Starts a new total if `time` is on a later day. It has the undecided deposits, which the ledger may make on that day.
     pub fn advance_day(&mut self, time: Timestamp) {
         let day_index = time.0 / DAY.as_secs();
         if day_index > self.day_index {
-            *self = Self { day_index, ..Self::default() };
+            self.day_index = day_index;
+            self.total_cents = self.undecided.values().map(|it| it.added_cents).sum();
         }
     }
 

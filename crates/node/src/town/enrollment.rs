@@ -117,7 +117,10 @@ impl Enrollment {
         let due = pending.filter_map(|channel| {
             let id = channel.opening.to_channel_id();
             let is_due = match proposals.incoming.get(&id) {
-                Some(None | Some(ProposalRefusal::ChannelLimit)) => self.is_accepted(id),
+                // The peer's decline has ended the consent that the user gave with her own proposal.
+                Some(None | Some(ProposalRefusal::ChannelLimit)) => {
+                    self.accepts_roster || self.is_accepted(id) && !proposals.is_declined(id)
+                }
                 Some(Some(_)) => false,
                 None => {
                     self.accepts_roster
@@ -218,8 +221,7 @@ impl Enrollment {
             let is_proposer = membership.role <= channel.peer_role;
             let has_agreed = match is_proposer {
                 // The ledger hides a declined proposal from its recipient, so only a new one can open.
-                true => (proposals.outgoing.get(&id))
-                    .is_some_and(|refusal| *refusal != Some(ProposalRefusal::Declined)),
+                true => proposals.outgoing.contains_key(&id) && !proposals.is_declined(id),
                 false => self.is_accepted(id),
             };
             let peer = channel.opening.parties[side.opposite()];
@@ -258,6 +260,11 @@ struct Proposals {
 }
 
 impl Proposals {
+    /// Whether the peer has declined this node's proposal `id`.
+    fn is_declined(&self, id: ChannelId) -> bool {
+        self.outgoing.get(&id) == Some(&Some(ProposalRefusal::Declined))
+    }
+
     fn load(engine: &Engine) -> Self {
         let mut proposals = Self::default();
         for ProposalView { id, is_outgoing, refusal, .. } in engine.iter_proposals() {

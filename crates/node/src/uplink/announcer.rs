@@ -13,8 +13,10 @@ use crate::transport::Locator;
 /// The interval doubles from the first to the longest. The first announcement after a boot precedes the links.
 const FIRST_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_INTERVAL: Duration = Duration::from_secs(120);
-/// The announcements of a phone in each window, unless it is in use as a gateway. It may then be idle again.
+/// The timed announcements of a phone in each window. A later one follows a request or the phone's own sync.
 const PHONE_ANNOUNCEMENT_COUNT: u32 = 2;
+/// The least time between an announcement and one that follows a sync.
+const MIN_SYNC_INTERVAL: Duration = Duration::from_secs(60);
 /// The sequences per second of the ledger's time.
 const SEQUENCE_RATE: u64 = 64;
 
@@ -23,6 +25,7 @@ struct Window {
     /// See [`Announcement::window`]. Absent until the first announcement.
     id: Option<u64>,
     announcement_count: u32,
+    announced_at: Instant,
     next_at: Option<Instant>,
 }
 
@@ -57,7 +60,13 @@ impl Announcer {
             return;
         }
         self.has_reconnected = self.has_been_offline;
-        self.window.get_or_insert(Window { id: None, announcement_count: 0, next_at: Some(now) });
+        let new_window =
+            Window { id: None, announcement_count: 0, announced_at: now, next_at: Some(now) };
+        let window = self.window.get_or_insert(new_window);
+        // The kiosks ignore a phone while they have a connection, and may have lost theirs since.
+        if now - window.announced_at >= MIN_SYNC_INTERVAL {
+            window.next_at.get_or_insert(now);
+        }
         if let Some((_, true_at)) = &mut self.last {
             *true_at = now;
         }
@@ -85,6 +94,7 @@ impl Announcer {
         window.next_at.take_if(|at| *at <= now)?;
         let interval = FIRST_INTERVAL.saturating_mul(1 << window.announcement_count.min(8));
         window.announcement_count += 1;
+        window.announced_at = now;
         if self.kind == NodeKind::Kiosk || window.announcement_count < PHONE_ANNOUNCEMENT_COUNT {
             window.next_at = Some(now + interval.min(MAX_INTERVAL));
         }

@@ -148,6 +148,10 @@ impl Directory {
         self.gateways.iter().filter(|it| !it.is_retired)
     }
 
+    pub fn has_certified_gateway(&self) -> bool {
+        self.gateways.iter().any(|it| it.is_certified)
+    }
+
     pub fn has_online_gateway(&self, now: Instant) -> bool {
         self.gateways.iter().any(|it| it.is_online(now))
     }

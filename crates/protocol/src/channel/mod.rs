@@ -131,6 +131,8 @@ pub(crate) struct Channel {
     pub close_intent: CloseIntent,
     /// The channel's metadata holds it.
     pub refill_request: Option<RefillRequest>,
+    /// Whether an earlier boot has queued `refill_request`, and no view has arrived since (U5a).
+    pub is_refill_restored: bool,
     /// The last refill that this end has offered for the peer's endorsement (D3b).
     pub refill_offer: Option<RefillOffer>,
     /// The last refill that the peer has offered, until this end has endorsed it.
@@ -213,6 +215,7 @@ impl Channel {
             copy,
             close_intent,
             refill_request: None,
+            is_refill_restored: false,
             refill_offer: None,
             peer_offered_refill: None,
             has_certifier_view: false,

@@ -13,9 +13,13 @@ use crate::state::{Operation, Refill, Refills};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 #[cbor(flat)]
 pub(crate) enum RefillRequest {
-    /// Every sync asks for this cumulative deposit.
+    /// Every sync asks for this cumulative deposit. The second field is the node's sequence when the request was
+    /// made, which format 5 lacks.
     #[n(0)]
-    Queued(#[n(0)] Amount),
+    Queued(#[n(0)] Amount, #[n(1)] Option<u64>),
+    /// No sync asks for this deposit any more (U5a). The refusal is not final until every held sync is void (D1b).
+    #[n(2)]
+    Superseded(#[n(0)] Amount, #[n(1)] RefillRefusal),
     /// A later sync that was already on its way may still get this deposit.
     #[n(1)]
     Refused(#[n(0)] Amount, #[n(1)] RefillRefusal),
@@ -154,8 +158,16 @@ impl Channel {
 
     /// Returns the cumulative deposit that this end has asked for, while it is above the certified one.
     pub fn find_queued_deposit(&self) -> Option<Amount> {
-        let Some(RefillRequest::Queued(deposit)) = self.refill_request else { return None };
+        let (RefillRequest::Queued(deposit, _) | RefillRequest::Superseded(deposit, _)) =
+            self.refill_request?
+        else {
+            return None;
+        };
         (deposit > self.get_deposits()[self.copy.side] && !self.is_closed()).then_some(deposit)
+    }
+
+    pub fn is_refill_superseded(&self) -> bool {
+        matches!(self.refill_request, Some(RefillRequest::Superseded(..)))
     }
 
     /// Whether this end's copy has a refill above `listed_totals` that `ledger_key` has not signed. A restored node
@@ -181,5 +193,24 @@ impl Channel {
                     .verify(&refill.to_endorsement_digest(opening, side), endorsement),
             }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Encode)]
+    #[cbor(flat)]
+    enum Format5Request {
+        #[n(0)]
+        Queued(#[n(0)] Amount),
+    }
+
+    #[test]
+    fn queued_refill_of_format_5_has_no_sequence() {
+        let bytes = minicbor::to_vec(Format5Request::Queued(Amount(100))).unwrap();
+        let request: RefillRequest = minicbor::decode(&bytes).unwrap();
+        assert_eq!(request, RefillRequest::Queued(Amount(100), None));
     }
 }

@@ -144,7 +144,7 @@ impl ChannelSet {
             session,
         );
         channel.request_transmission(Transmission::Snapshot);
-        channel.refill_request = services.get_channel_metadata(id).refill_request;
+        refills::load_refill_request(services, &mut channel);
         refundable::load_refundable_locks(services, &mut channel);
         channel.pending_since = Some(context.now.monotonic);
         channel.needs_fence = !services.config.has_defect(Defect::NoFence);

@@ -199,6 +199,8 @@ pub enum Defect {
     RepeatRefill,
     /// A node takes a refill's refusal in the first view of a boot for final.
     RefuseOnFirstView,
+    /// A node repeats the refill of an earlier boot although the ledger has seen a later sync.
+    RepeatRestoredRefill,
     /// An end takes its peer's refill without verifying the ledger's signature.
     TrustRefill,
     /// A node without the ledger's key takes and endorses the refills of a channel's certifier.

@@ -187,7 +187,8 @@ fn iter_channel_groups(
 
 /// Builds the queued refill of `channel`, unless that is closing. No money depends on it, so it has no stake.
 fn prepare_refill(channel: &Channel) -> Option<ActionGroup> {
-    let deposit = channel.find_queued_deposit().filter(|_| !channel.is_closing())?;
+    let is_requested = !channel.is_closing() && !channel.is_refill_superseded();
+    let deposit = channel.find_queued_deposit().filter(|_| is_requested)?;
     Some(ActionGroup::new(Amount::ZERO, Action::Refill { channel: channel.id, deposit }, true))
 }
 

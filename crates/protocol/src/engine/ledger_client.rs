@@ -11,6 +11,7 @@ mod unused;
 use std::collections::{BTreeMap, BTreeSet};
 
 use meshpay_base::Instant;
+pub use order::SyncMode;
 pub(super) use proposals::{count_automatic_slots, make_opening, sign_opening};
 pub use tickets::SyncTicket;
 
@@ -181,13 +182,19 @@ impl LedgerClient {
         services: &mut Services,
         channels: &ChannelSet,
         actions: Vec<Action>,
+        mut mode: SyncMode,
     ) -> (Signed<SyncRequest>, SyncTicket) {
-        let sync_request = self.syncs.prepare_sync(services, channels, actions);
-        let ticket = self.tickets.issue_ticket(now, sync_request.nonce);
+        let mut sync_request = self.syncs.prepare_sync(services, channels, actions);
+        if mode == SyncMode::CloseOnly {
+            sync_request.actions.retain(|action| !action.changes_proposal());
+        } else if channels.iter().any(|channel| channel.is_refill_restored) {
+            mode = SyncMode::Restored;
+        }
+        let ticket = self.tickets.issue_ticket(now, sync_request.nonce, mode);
         let attested = self.statements.list_attested();
         let statements = self.statements.list_lost_statements(channels);
         let sync_request = SyncRequest { attested, statements, ..sync_request };
-        (self.order.sign_sync_request(services, sync_request), ticket)
+        (self.order.sign_sync_request(services, sync_request, mode), ticket)
     }
 
     /// Applies the ledger's answer to the sync of `ticket`.
@@ -287,8 +294,17 @@ impl LedgerClient {
             }
         }
         // A lost store may have signed higher sequences. Only a sync that follows a view of this boot exceeds them (D1b).
-        let has_pending_sync = self.order.has_pending_sync(view)
-            || is_first_view && !scope.services.config.has_defect(Defect::RefuseOnFirstView);
+        let needs_later_sync = !scope.services.config.has_defect(Defect::RefuseOnFirstView);
+        if needs_later_sync
+            && (ticket.mode == SyncMode::Restored
+                || is_first_view && scope.channels.iter().any(|it| it.is_refill_superseded()))
+        {
+            // A superseded request is in no further sync, so no action would raise the sequence.
+            self.order.raise_sequence(scope.services);
+            scope.services.outbox.push(Effect::LedgerSyncNeeded);
+        }
+        let has_pending_sync =
+            self.order.has_pending_sync(view) || is_first_view && needs_later_sync;
         scope.channels.decide_refills(scope.services, view, has_pending_sync);
         scope.channels.close_forged_channels(&signed.signer);
         scope.verify_store_by_ledger(view);

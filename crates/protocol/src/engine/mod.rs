@@ -31,7 +31,7 @@ pub use config::{Defect, EngineConfig, Experiments, FundingLimits};
 pub use hub_channels::HubChannelView;
 pub use io::{Admission, Context, Effect, LockOffer, Outgoing, RequestError, Topic};
 use ledger_client::LedgerClient;
-pub use ledger_client::{SyncTicket, ViewError};
+pub use ledger_client::{SyncMode, SyncTicket, ViewError};
 use meshpay_base::Instant;
 pub(crate) use payee::IncomingRecord;
 use recovery::history_verifier::HistoryVerifier;

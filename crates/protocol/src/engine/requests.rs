@@ -7,7 +7,7 @@ use meshpay_base::{Instant, Now, Timestamp};
 use minicbor::bytes::{ByteSlice, ByteVec};
 
 use super::recovery::history_verifier::{BootIndex, HistoryScope, UnpaidWitness};
-use super::{Context, Engine, RequestError, Scope, SyncTicket, ViewError, ledger_client};
+use super::{Context, Engine, RequestError, Scope, SyncMode, SyncTicket, ViewError, ledger_client};
 use crate::amount::{Amount, FeePolicy};
 use crate::codec::Stored;
 use crate::keys::NodeKey;
@@ -56,7 +56,7 @@ impl Engine {
         self.services.outbox.get(store, Key::RefillPolicy)
     }
 
-    /// Stores the requests that a gateway may hold with the next commit.
+    /// Stores the queued requests and their rejections with the next commit.
     pub fn put_forwarded_requests(&mut self, record: &impl Stored) {
         self.services.outbox.put(Key::ForwardedRequests, record);
     }
@@ -347,7 +347,8 @@ impl Engine {
     /// Asks the ledger to raise this node's cumulative deposit in channel `id` to `deposit` (D1). The request is
     /// stored, replaces an earlier one, and is part of every sync until a view decides it.
     pub fn refill_channel(&mut self, id: ChannelId, deposit: Amount) -> Result<(), Refusal> {
-        self.channels.refill_channel(&mut self.services, id, deposit)
+        let sequence = self.get_sync_sequence();
+        self.channels.refill_channel(&mut self.services, id, deposit, sequence)
     }
 
     /// Whether the balances of channel `id` are only those of its opening, because the store has lost its copy.
@@ -459,6 +460,7 @@ impl Engine {
         &mut self,
         now: Instant,
         mut actions: Vec<Action>,
+        mode: SyncMode,
     ) -> (Signed<SyncRequest>, SyncTicket) {
         actions.extend(self.roles.payee.iter_filings());
         actions.extend(self.roles.payee.iter_signature_queries());
@@ -466,7 +468,7 @@ impl Engine {
         actions.extend(
             self.roles.virtual_channels.list_ledger_actions(&self.services, &self.channels),
         );
-        self.ledger_client.prepare_sync(now, &mut self.services, &self.channels, actions)
+        self.ledger_client.prepare_sync(now, &mut self.services, &self.channels, actions, mode)
     }
 
     /// Encrypts `request` for a gateway. Returns `None` without a [key](Self::find_gateway_ledger_key) for it, since

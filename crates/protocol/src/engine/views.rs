@@ -168,10 +168,11 @@ fn describe_deposits(channel: &Channel) -> DepositView {
         own: deposits[channel.copy.side],
         peer: deposits[channel.peer_side()],
         queued: channel.find_queued_deposit(),
+        is_superseded: channel.is_refill_superseded(),
         withheld: channel.get_withheld_refill(),
         refusal: match channel.refill_request {
             Some(RefillRequest::Refused(_, refusal)) => Some(refusal),
-            Some(RefillRequest::Queued(_)) | None => None,
+            Some(RefillRequest::Queued(..) | RefillRequest::Superseded(..)) | None => None,
         },
     }
 }

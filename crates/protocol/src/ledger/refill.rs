@@ -43,6 +43,12 @@ pub enum RefillRefusal {
     #[error("one end refills a channel at most {MAX_DAILY_REFILL_COUNT} times a day")]
     #[n(4)]
     QuotaReached,
+    /// The request is from an earlier boot, and the ledger has seen a later sync (U5a). Only the node concludes this.
+    #[error(
+        "it was queued before a restart or a restore, and a later sync has superseded it; repeat it"
+    )]
+    #[n(5)]
+    Superseded,
 }
 
 /// An [`Action::Refill`](super::Action::Refill) that the ledger has refused.

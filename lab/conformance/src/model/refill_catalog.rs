@@ -55,6 +55,17 @@ fn restore_queued_refill(world: &mut World) {
     world.restore(0);
 }
 
+/// Node 0 is restored from a backup with a queued refill, whose refusal has since become final.
+fn restore_refused_refill(world: &mut World) {
+    fund_and_back_up(world);
+    world.request_refill([0, 1], REFILL_FUNDS + 1);
+    world.delay_sync(0);
+    world.back_up(0);
+    world.sync_ledger(0);
+    world.forget_refused_refill([0, 1]);
+    world.restore(0);
+}
+
 /// The relay has its certificate, and only its pending list has the refill and the forward that spends it.
 fn forward_on_refill(world: &mut World) {
     refill_first_hop(world);
@@ -92,6 +103,13 @@ pub(super) fn list_models() -> Vec<Model> {
             .with_script(&[SyncOnce(0), SyncOnce(0)])
             .with_script(&[Fund(0, 1)])
             .with_invariant(World::check_refusals),
+        // No later funding lets the backup's request through (U5a).
+        create_model("restored-refill", 2, 2, &[LostAnswer, DelayedSync(&[0]), Reboot])
+            .with_preparation(restore_refused_refill)
+            .without_payment()
+            .with_instant_packets(|_| true)
+            .with_script(&[SyncOnce(0), SyncOnce(0)])
+            .with_script(&[Fund(0, 1)]),
         create_model(
             "refill-disks",
             2,

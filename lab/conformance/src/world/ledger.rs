@@ -7,7 +7,7 @@ use meshpay_protocol::ledger::{
     AccountView, Action, Agreement, Certificate, Signed, SyncNonce, SyncRequest,
 };
 use meshpay_protocol::state::{Opening, Party};
-use meshpay_protocol::{Amount, Identity, SyncTicket};
+use meshpay_protocol::{Amount, Identity, SyncMode, SyncTicket};
 
 use super::{DEPOSIT, LEDGER_SYNC_INTERVAL, NodeIndex, World};
 use crate::cache::Shared;
@@ -244,7 +244,8 @@ impl World {
         let prepare = || {
             let actions =
                 openings.iter().map(|it| current.engine.sign_opening(it.clone())).collect();
-            let (request, ticket) = current.engine.clone().prepare_sync(now, actions);
+            let (request, ticket) =
+                current.engine.clone().prepare_sync(now, actions, SyncMode::Normal);
             PreparedSync { request: Shared::new(request), ticket }
         };
         self.environment.0.prepared_syncs.get_or_compute(&(current, now, openings), prepare)

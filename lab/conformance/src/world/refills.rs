@@ -59,6 +59,13 @@ impl World {
         self.apply_input(node, Input::Refill { channel: channel.id, deposit });
     }
 
+    /// Makes the only refill of `node` a violation from now on, since its client has seen the refusal.
+    pub(crate) fn forget_refused_refill(&mut self, [node, peer]: [NodeIndex; 2]) {
+        assert!(self.get_channel(node, peer).deposits.refusal.is_some());
+        // Not 0, so that `complete_refills` still syncs the node.
+        self.hosts[node].max_requested_refill = 1;
+    }
+
     /// As [`request_refill`](Self::request_refill), with the sync that carries it.
     pub fn refill_channel(&mut self, ends: [NodeIndex; 2], cents: u64) {
         self.request_refill(ends, cents);

@@ -114,7 +114,8 @@ fn sealed_sync_shows_a_gateway_nothing_and_restores_the_signed_view() {
     world.close_channel(RELAY_2, RELAY_1, true);
     world.sync_ledger(RELAY_2);
     let (mut engine, mut ledger) = (world.get_engine(RELAY_1).clone(), world.get_ledger().clone());
-    let (request, _) = engine.prepare_sync(Default::default(), Vec::new());
+    let (request, _) =
+        engine.prepare_sync(Default::default(), Vec::new(), meshpay_protocol::SyncMode::Normal);
     let (sealed, listings) = engine.seal_request(&request).unwrap();
     let answer = ledger.handle_sealed_request(world.get_time(), &sealed).unwrap();
     let view = ledger.handle_sync_request(world.get_time(), &request).unwrap();

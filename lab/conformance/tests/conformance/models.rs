@@ -120,6 +120,7 @@ mod defects {
         late_close_by_the_beneficiary_of_a_legacy_draw_is_found: NoHeldDrawClose, "legacy-draws", Violation::FailedButPaid(_) | Violation::CommittedButUnpaid(_),
         repeated_debit_of_a_refill_is_found: RepeatRefill, "refill", Violation::UnrequestedRefill(0),
         refusal_before_the_syncs_of_a_lost_store_is_found: RefuseOnFirstView, "refused-refill", Violation::RefusedButRefilled(0),
+        repeated_refill_of_a_backup_is_found: RepeatRestoredRefill, "restored-refill", Violation::UnrequestedRefill(0),
         unverified_refill_is_found: TrustRefill, "dishonest-depositor", Violation::TotalChanged,
         pinning_through_a_gateway_is_found: PinThroughGateway, "gateway-restored-key", Violation::WrongLedger(2),
         refill_without_an_endorsement_is_found: NoRefillOffer, "refill-toward-restored-key", Violation::Wedged(_) | Violation::Livelock,

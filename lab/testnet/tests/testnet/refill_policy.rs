@@ -81,9 +81,17 @@ fn kiosk_with_a_connection_refills_only_if_its_operator_allows_it() {
 #[test]
 fn minute_without_the_ledger_causes_no_refill() {
     let mut network = start_market(RefillOptions::default(), 10_000);
+    open_window(&mut network, KIOSK);
+    open_window(&mut network, GATEWAY);
     network.pay_invoice(CUSTOMER, VENDOR, 9000);
+    network.set_ledger_reachable(KIOSK, false);
     network.restart_node(KIOSK, DiskState::Intact);
-    run_window(&mut network);
+    network.advance_time(Duration::from_secs(5));
+    network.send_request(KIOSK, Request::SyncLedger).unwrap();
+    network.advance_time(Duration::from_secs(55));
+    network.set_ledger_reachable(KIOSK, true);
+    network.advance_time(Duration::from_secs(600));
+    [GATEWAY, KIOSK].into_iter().for_each(|node| network.set_ledger_reachable(node, false));
     assert_eq!(get_account_cents(&mut network, KIOSK), 10_000);
     network.advance_time(Duration::from_secs(3600));
     run_window(&mut network);

@@ -11,13 +11,21 @@ use crate::message::Update;
 use crate::records::Activity;
 use crate::view::Refusal;
 
+/// Gives `channel` the request that an earlier boot has stored.
+pub(super) fn load_refill_request(services: &Services, channel: &mut Channel) {
+    channel.refill_request = services.get_channel_metadata(channel.id).refill_request;
+    channel.is_refill_restored = matches!(channel.refill_request, Some(RefillRequest::Queued(..)));
+}
+
 impl ChannelSet {
     /// Makes every sync ask for this end's cumulative `deposit` in channel `id`, in place of an earlier request.
+    /// `sequence` is the node's highest so far.
     pub fn refill_channel(
         &mut self,
         services: &mut Services,
         id: ChannelId,
         deposit: Amount,
+        sequence: u64,
     ) -> Result<(), Refusal> {
         let channel = self.channels.get(&id).ok_or(Refusal::UnknownChannel(id))?;
         let deposits = channel.get_deposits();
@@ -28,8 +36,10 @@ impl ChannelSet {
         if deposit.checked_add(deposits[channel.peer_side()]).is_none() {
             return Err(Refusal::InvalidDeposits);
         }
-        self.set_refill_request(services, id, is_raise.then_some(RefillRequest::Queued(deposit)));
-        self.has_ledger_work |= is_raise;
+        // Only a sync voids the copy of a cancelled request that a gateway holds.
+        self.has_ledger_work |= is_raise || channel.find_queued_deposit().is_some();
+        let request = is_raise.then_some(RefillRequest::Queued(deposit, Some(sequence)));
+        self.set_refill_request(services, id, request);
         Ok(())
     }
 
@@ -42,23 +52,40 @@ impl ChannelSet {
         has_pending_sync: bool,
     ) {
         let decisions = self.iter().filter_map(|channel| {
-            let request = match channel.refill_request? {
-                RefillRequest::Queued(deposit) | RefillRequest::Refused(deposit, _)
+            let old_request = channel.refill_request?;
+            let request = match old_request {
+                RefillRequest::Queued(deposit, _)
+                | RefillRequest::Superseded(deposit, _)
+                | RefillRequest::Refused(deposit, _)
                     if deposit <= channel.get_deposits()[channel.copy.side] =>
                 {
-                    None
+                    return Some((channel.id, None));
                 }
-                RefillRequest::Queued(deposit) => {
-                    let refusal = find_refusal(channel, deposit, view)?;
-                    if has_pending_sync && *channel.get_status() == LedgerStatus::Open {
-                        services.outbox.push(Effect::LedgerSyncNeeded);
-                        return None;
-                    }
+                RefillRequest::Queued(deposit, sequence)
+                    if channel.is_refill_restored
+                        && view.sequence > sequence.unwrap_or_default()
+                        && !services.config.has_defect(Defect::RepeatRestoredRefill) =>
+                {
+                    let refusal = find_refusal(channel, deposit, view);
+                    RefillRequest::Superseded(deposit, refusal.unwrap_or(RefillRefusal::Superseded))
+                }
+                request => request,
+            };
+            let refused = match request {
+                RefillRequest::Queued(deposit, _) => find_refusal(channel, deposit, view)
+                    .map(|refusal| RefillRequest::Refused(deposit, refusal)),
+                RefillRequest::Superseded(deposit, refusal) => {
                     Some(RefillRequest::Refused(deposit, refusal))
                 }
-                RefillRequest::Refused(..) => return None,
+                RefillRequest::Refused(..) => None,
             };
-            Some((channel.id, request))
+            let is_final = !has_pending_sync || *channel.get_status() != LedgerStatus::Open;
+            if refused.is_some() && !is_final {
+                services.outbox.push(Effect::LedgerSyncNeeded);
+            }
+            let request = refused.filter(|_| is_final).unwrap_or(request);
+            let is_changed = request != old_request || channel.is_refill_restored;
+            is_changed.then_some((channel.id, Some(request)))
         });
         for (id, request) in Vec::from_iter(decisions) {
             self.set_refill_request(services, id, request);
@@ -85,6 +112,7 @@ impl ChannelSet {
         request: Option<RefillRequest>,
     ) {
         let channel = self.touch(id);
+        channel.is_refill_restored = false;
         if std::mem::replace(&mut channel.refill_request, request) != request {
             services.edit_channel_metadata(id, |it| it.refill_request = request);
             services.outbox.push(Effect::ChannelChanged(channel.peer_address));

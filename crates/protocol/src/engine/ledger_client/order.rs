@@ -11,6 +11,18 @@ use crate::store::Key;
 /// The sequences per second of the ledger's time.
 const SEQUENCE_RATE: u64 = 1 << 16;
 
+/// Which requests a sync has, and so which sequence it gets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum SyncMode {
+    /// It gets a new sequence if it changes a proposal or a deposit.
+    Normal,
+    /// It has a request of an earlier boot, and keeps the store's sequence. The ledger therefore applies such requests
+    /// only if it has seen neither the store's last sync nor a later one (U5a).
+    Restored,
+    /// A gateway carries it for a node without a pinned key (S9f). It has no refill, and voids no other sync.
+    CloseOnly,
+}
+
 /// The content of [`Key::SyncOrder`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
 pub(super) struct SyncOrder {
@@ -39,23 +51,27 @@ impl SyncOrder {
         view.sequence < self.sequence
     }
 
-    /// Gives `request` its sequence, the last revision and the last report, and signs it.
+    /// Takes a sequence above those of all earlier syncs.
+    pub fn raise_sequence(&mut self, services: &mut Services) {
+        // The time puts it after the syncs of a lost store that are still under way.
+        let floor = services.clock.get_signed_time().0.saturating_mul(SEQUENCE_RATE);
+        self.sequence = self.sequence.max(floor).saturating_add(1);
+        services.outbox.put(Key::SyncOrder, self);
+    }
+
+    /// Gives `request` the sequence for `mode`, the last revision and the last report, and signs it.
     pub fn sign_sync_request(
         &mut self,
         services: &mut Services,
         request: SyncRequest,
+        mode: SyncMode,
     ) -> Signed<SyncRequest> {
-        if request.actions.iter().any(Action::changes_proposal) {
-            // The time puts it after the syncs of a lost store that are still under way.
-            let floor = services.clock.get_signed_time().0.saturating_mul(SEQUENCE_RATE);
-            self.sequence = self.sequence.max(floor).saturating_add(1);
-            services.outbox.put(Key::SyncOrder, self);
+        if mode == SyncMode::Normal && request.actions.iter().any(Action::changes_proposal) {
+            self.raise_sequence(services);
         }
         let Self { sequence, revision, report } = self.clone();
-        Signed::sign(
-            &services.identity,
-            SyncRequest { sequence: Some(sequence), revision, report, ..request },
-        )
+        let sequence = Some(if mode == SyncMode::CloseOnly { 0 } else { sequence });
+        Signed::sign(&services.identity, SyncRequest { sequence, revision, report, ..request })
     }
 
     /// Keeps the first `report` of its epoch, and asks for a sync that delivers it.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use meshpay_base::Instant;
 
+use super::SyncMode;
 use crate::ledger::SyncNonce;
 
 /// What the engine needs to know of a sync when its answer arrives. It is valid for one boot.
@@ -13,6 +14,7 @@ pub struct SyncTicket {
     /// The number of syncs that this boot has signed before.
     pub(super) index: u64,
     signed_at: Instant,
+    pub mode: SyncMode,
     /// Whether the answer comes through a gateway.
     pub is_forwarded: bool,
 }
@@ -32,9 +34,15 @@ pub(super) struct Tickets {
 }
 
 impl Tickets {
-    pub fn issue_ticket(&mut self, now: Instant, nonce: SyncNonce) -> SyncTicket {
+    pub fn issue_ticket(&mut self, now: Instant, nonce: SyncNonce, mode: SyncMode) -> SyncTicket {
         self.issued_count += 1;
-        SyncTicket { nonce, index: self.issued_count - 1, signed_at: now, is_forwarded: false }
+        SyncTicket {
+            nonce,
+            index: self.issued_count - 1,
+            signed_at: now,
+            mode,
+            is_forwarded: false,
+        }
     }
 
     pub fn count_issued(&self) -> u64 {

@@ -1,15 +1,22 @@
-//! Requests that were answered with `queued`, and then lost, kept for ever or carried out unasked.
+//! Requests that were answered with `queued`, across restarts and restores.
+
+use std::time::Duration;
 
 use meshpay_node::api::{ApiError, CloseMode, Request, Response};
-use meshpay_testnet::{DEPOSIT_CENTS, expect_response};
+use meshpay_protocol::Amount;
+use meshpay_protocol::ledger::RefillRefusal;
+use meshpay_testnet::{DEPOSIT_CENTS, DiskState, NodeIndex, Setup, TestNetwork, expect_response};
 
-use super::*;
+use crate::known_issues::get_channel;
 use crate::uplink::{fund_account, open_window};
 
 const PHONE: NodeIndex = 0;
 const GATEWAY: NodeIndex = 1;
 const FIRST_PEER: NodeIndex = 2;
 const SECOND_PEER: NodeIndex = 3;
+const MINUTE: Duration = Duration::from_secs(60);
+const HOUR: Duration = Duration::from_secs(3600);
+const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// Starts a line whose gateway has had one window. The phone has 50.00 in its account.
 fn start_after_window() -> TestNetwork {
@@ -52,7 +59,6 @@ fn count_proposals(network: &mut TestNetwork) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "the second proposal has dropped the first")]
 fn queued_proposal_survives_a_restart_and_a_second_proposal() {
     let [control, actual] = [false, true].map(|has_second_proposal| {
         let mut network = start_after_window();
@@ -71,7 +77,6 @@ fn queued_proposal_survives_a_restart_and_a_second_proposal() {
 }
 
 #[test]
-#[should_panic(expected = "the queued withdrawal is lost")]
 fn queued_withdrawal_survives_a_restart_while_the_gateway_is_away() {
     let [control, actual] = [false, true].map(|has_restarted| {
         let mut network = start_after_window();
@@ -94,7 +99,6 @@ fn queued_withdrawal_survives_a_restart_while_the_gateway_is_away() {
 }
 
 #[test]
-#[should_panic(expected = "the later request has erased the warning")]
 fn rejection_of_a_queued_request_is_reported_although_the_next_succeeds() {
     let [control, actual] = [false, true].map(|has_second_proposal| {
         let mut network = start_after_window();
@@ -110,7 +114,6 @@ fn rejection_of_a_queued_request_is_reported_although_the_next_succeeds() {
 }
 
 #[test]
-#[should_panic(expected = "the backup has repeated the refused refill")]
 fn backup_does_not_repeat_a_refused_refill() {
     let mut network = Setup::create_line(3).start();
     let id = network.list_channels(PHONE)[0].id;
@@ -130,7 +133,6 @@ fn backup_does_not_repeat_a_refused_refill() {
 }
 
 #[test]
-#[should_panic(expected = "the request is queued without a warning")]
 fn newcomer_with_a_wrong_ledger_key_gets_a_warning() {
     let [control, actual] = [false, true].map(|is_key_wrong| {
         let mut network = Setup::create(4, &[[1, 2], [2, 3]]).start();
@@ -155,7 +157,6 @@ fn newcomer_with_a_wrong_ledger_key_gets_a_warning() {
 }
 
 #[test]
-#[should_panic(expected = "the policy has spent the money of the queued proposal")]
 fn refill_policy_leaves_the_money_of_a_queued_proposal() {
     let [kiosk, vendor, peer] = [2, 3, 4];
     let [control, actual] = [false, true].map(|has_restarted| {
@@ -176,4 +177,129 @@ fn refill_policy_leaves_the_money_of_a_queued_proposal() {
     });
     assert_eq!(control, 1);
     assert_eq!(actual, 1, "the policy has spent the money of the queued proposal");
+}
+
+fn queue_refill(network: &mut TestNetwork, cents: u64) {
+    let (id, deposit) = (network.list_channels(PHONE)[0].id, Amount(DEPOSIT_CENTS + cents));
+    network.send_request(PHONE, Request::RefillChannel { id, deposit }).unwrap();
+    network.advance_time(MINUTE);
+}
+
+fn get_account_cents(network: &mut TestNetwork, node: NodeIndex) -> u64 {
+    let key = network.get_info(node).key;
+    network.ledger.get_balance(&key).0
+}
+
+#[test]
+fn proposal_refill_and_withdrawal_survive_a_restart_together() {
+    let mut network = start_after_window();
+    open_window(&mut network, GATEWAY);
+    let request = build_proposal(&mut network, SECOND_PEER, [500, 100]);
+    let id = expect_response!(network, PHONE, request, Response::Proposed);
+    network.set_ledger_reachable(GATEWAY, false);
+    queue_proposal(&mut network, FIRST_PEER, 1000);
+    queue_refill(&mut network, 2000);
+    network.restart_node(PHONE, DiskState::Intact);
+    queue_request(&mut network, Request::CloseChannel { id, mode: CloseMode::Cooperative });
+    network.advance_time(HOUR);
+    // One sync does all, so the phone need not be in range during the window.
+    network.stop_node(PHONE);
+    run_window(&mut network);
+    network.restart_node(PHONE, DiskState::Intact);
+    assert_eq!(get_account_cents(&mut network, PHONE), 2000);
+    run_window(&mut network);
+    assert_eq!(count_proposals(&mut network), 0);
+    assert_eq!(network.get_info(PHONE).queued_rejection, None);
+}
+
+/// The ledger has refused the very sync that the backup has signed last.
+#[test]
+fn backup_does_not_repeat_a_refill_that_its_last_sync_has_carried() {
+    let mut network = start_after_window();
+    queue_refill(&mut network, 8000);
+    network.stop_node(PHONE);
+    let backup = network.copy_disk(PHONE);
+    run_window(&mut network);
+    network.restart_node(PHONE, DiskState::Image(backup));
+    let (id, account) = (meshpay_ledger::wire::DepositId([9; 16]), network.get_info(PHONE).key);
+    let deposit = meshpay_ledger::wire::Deposit { id, account, amount: Amount(8000) };
+    network.ledger.deposit(deposit).unwrap();
+    run_window(&mut network);
+    assert_eq!(get_account_cents(&mut network, PHONE), 13_000);
+    let deposits = network.list_channels(PHONE)[0].deposits;
+    assert_eq!((deposits.queued, deposits.refusal), (None, Some(RefillRefusal::Superseded)));
+}
+
+#[test]
+fn rejection_survives_a_restart_until_a_request_about_its_peer_succeeds() {
+    let mut network = start_after_window();
+    queue_proposal(&mut network, FIRST_PEER, 6000);
+    queue_proposal(&mut network, SECOND_PEER, 7000);
+    run_window(&mut network);
+    network.restart_node(PHONE, DiskState::Intact);
+    let text = network.get_info(PHONE).queued_rejection.unwrap();
+    assert!(text.contains("60.00") && text.contains("70.00"), "{text}");
+    queue_proposal(&mut network, FIRST_PEER, 1000);
+    run_window(&mut network);
+    let text = network.get_info(PHONE).queued_rejection.unwrap();
+    assert!(!text.contains("60.00") && text.contains("70.00"), "{text}");
+    network.suspend_nodes(14 * DAY);
+    open_window(&mut network, GATEWAY);
+    network.send_request(PHONE, Request::SyncLedger).unwrap();
+    assert_eq!(network.get_info(PHONE).queued_rejection, None);
+}
+
+#[test]
+fn cancelled_refill_is_not_delivered_by_its_gateway() {
+    let mut network = start_after_window();
+    queue_refill(&mut network, 2000);
+    queue_refill(&mut network, 0);
+    run_window(&mut network);
+    assert_eq!(get_account_cents(&mut network, PHONE), 5000);
+}
+
+#[test]
+fn wallet_without_the_ledger_key_keeps_its_refill_until_it_has_that_key() {
+    let mut network = start_after_window();
+    let mut disk = network.copy_disk(PHONE);
+    let ledger_key = disk.channel_list.ledger_key.take();
+    network.restart_node(PHONE, DiskState::Image(disk));
+    queue_refill(&mut network, 2000);
+    run_window(&mut network);
+    assert_eq!(get_account_cents(&mut network, PHONE), 5000);
+    let mut disk = network.copy_disk(PHONE);
+    disk.channel_list.ledger_key = ledger_key;
+    network.restart_node(PHONE, DiskState::Image(disk));
+    run_window(&mut network);
+    assert_eq!(get_account_cents(&mut network, PHONE), 3000);
+}
+
+#[test]
+fn channel_to_the_gateway_opens_in_the_window_that_delivers_its_proposal() {
+    let mut network = Setup::create(4, &[[1, 2], [2, 3]]).start();
+    fund_account(&mut network, PHONE, 5000);
+    run_window(&mut network);
+    queue_proposal(&mut network, GATEWAY, 4000);
+    open_window(&mut network, GATEWAY);
+    network.advance_time(MINUTE);
+    assert_eq!(network.list_channels(PHONE).len(), 1);
+}
+
+#[test]
+fn refill_that_the_policy_has_queued_counts_on_the_day_of_its_delivery() {
+    let [kiosk, vendor] = [2, 3];
+    let mut network = Setup::create_line(4).start();
+    fund_account(&mut network, kiosk, 1000);
+    network.advance_time(HOUR);
+    network.pay_invoice(kiosk, vendor, DEPOSIT_CENTS);
+    network.set_ledger_reachable(kiosk, true);
+    network.wait_until("the policy has queued a refill", |network| {
+        get_channel(network, [kiosk, vendor]).deposits.queued.is_some()
+    });
+    network.set_ledger_reachable(kiosk, false);
+    network.advance_time(DAY);
+    assert_eq!(get_account_cents(&mut network, kiosk), 1000);
+    open_window(&mut network, kiosk);
+    network.advance_time(MINUTE);
+    assert_eq!(get_account_cents(&mut network, kiosk), 500);
 }
