@@ -35,4 +35,4 @@ Those records equal the ones of weeks 2, 3 and 4 under other names.
 **A third tester** found that a predecessor's later payment of another amount still dated it for a recipient, so a mistyped rerun repeated a lost payment. Only a payment of the row's amount does so now.
 The search for a lost predecessor also gave up after 20 absent recipients, and a real run now asks them all. The sequence test has one amount for each name, so both have directed tests.
 
-**Open.** A dry run still gives up after 20 absent recipients, and then calls the predecessor unknown (`dry_run_does_not_reject_a_lost_predecessor_behind_absent_recipients`).
+A dry run gives up after 20 absent recipients, and then lists its rows as [undecided](dry-run-takes-silence-for-failure.md).

@@ -58,7 +58,11 @@ pub(super) async fn create_invoice(
     let is_explained = limit_cents == 0 && !info.warnings.is_empty();
     let limit_warning = (args.amount > limit_cents && !is_explained).then(|| {
         let has_reservations = info.balance.reserved_by_payers_cents > 0;
-        let exception = if has_reservations { ", except from a reservation" } else { "" };
+        let exception = match (info.balance.max_private_receivable_cents, has_reservations) {
+            (1.., _) => ", except from a reservation or a private channel",
+            (0, true) => ", except from a reservation",
+            (0, false) => "",
+        };
         format!("Your channels can receive at most {} now{exception}.", format_amount(limit_cents))
     });
     let warnings = [info.warnings, takings.warnings, limit_warning.into_iter().collect()].concat();

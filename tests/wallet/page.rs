@@ -11,6 +11,7 @@ pub mod refunds;
 pub mod repeats;
 pub mod report;
 pub mod scanner;
+pub mod shortages;
 pub mod statements;
 pub mod till;
 pub mod undecided_sales;

@@ -71,8 +71,10 @@ export async function probePeers(signal) {
  */
 function listWarnings(invoice, { coded_warnings, balance }) {
   const limit_cents = balance.max_receivable_cents;
-  const key =
+  const publicKey =
     balance.reserved_by_payers_cents > 0 ? "invoice.limit_with_reservations" : "invoice.limit";
+  const key =
+    balance.max_private_receivable_cents > 0 ? "invoice.limit_with_private_channels" : publicKey;
   return invoice.amount_cents > limit_cents
     ? [...coded_warnings, translate(key, { limit_cents })]
     : coded_warnings;
@@ -92,7 +94,8 @@ function listAdvice({ amount_cents, status }, funds) {
         `${translate(`role.${kind}`)} ${formatNode(key, short_address)}`,
     );
   const reservedCents = funds.voucher_waits.length > 0 ? 0 : funds.reserved_by_payers_cents;
-  const isPayable = amount_cents <= Math.max(funds.max_receivable_cents, reservedCents);
+  const channelCents = funds.max_receivable_cents + funds.max_private_receivable_cents;
+  const isPayable = amount_cents <= Math.max(channelCents, reservedCents);
   return [
     status === "checking" && names.length > 0
       ? translate(absent.length > names.length ? "invoice.waits_for_more" : "invoice.waits", {

@@ -15,8 +15,7 @@ const SPENDING_LOCK_NAME = "spending";
  * @param {string} payeeKey
  */
 export function findPayableCents({ payable_cents, peers }, payeeKey) {
-  const peer = peers.find(({ key, takes_vouchers }) => key === payeeKey && takes_vouchers);
-  return Math.max(payable_cents, peer?.reserved_cents ?? 0);
+  return Math.max(payable_cents, peers.find(({ key }) => key === payeeKey)?.payable_cents ?? 0);
 }
 
 /**

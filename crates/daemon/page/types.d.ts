@@ -27,6 +27,7 @@ interface Balance {
   locked_cents: number;
   reserved_by_payers_cents: number;
   max_receivable_cents: number;
+  max_private_receivable_cents: number;
 }
 
 type PowerMode = "auto" | "relay" | "leaf";
@@ -60,6 +61,7 @@ interface Peer {
   balance_cents: number;
   reserved_cents: number;
   hub_cents: number;
+  payable_cents: number;
 }
 
 interface Scan {

@@ -191,6 +191,13 @@ impl Clock {
         self.find_plausible_time(now).unwrap_or(now.wall.max(self.get_min_time(now.monotonic)))
     }
 
+    /// The later of this node's estimate and the last one of `peer`, unless that exceeds [`CLOCK_TOLERANCE`].
+    pub fn get_later_time(&self, now: Now, peer: Address) -> Timestamp {
+        let time = self.get_time(now);
+        let peer_time = self.peer_times.get(&peer).map(|it| it.extrapolate(now.monotonic));
+        peer_time.filter(|it| *it - time < CLOCK_TOLERANCE).map_or(time, |it| it.max(time))
+    }
+
     /// The time that the ledger's clock has reached at least.
     pub fn get_min_time(&self, now: Instant) -> Timestamp {
         self.anchor

@@ -99,6 +99,12 @@ pub enum FailureReason {
     /// The payer's client cancelled the payment before it was committed.
     #[n(16)]
     Cancelled,
+    /// The payment cannot have more than `part_count` parts, and those carry too little.
+    #[n(17)]
+    TooManyParts {
+        #[n(0)]
+        part_count: u8,
+    },
 }
 
 impl FailureReason {
@@ -118,6 +124,7 @@ impl FailureReason {
         match self {
             Self::NoLiquidity
             | Self::InsufficientFunds { .. }
+            | Self::TooManyParts { .. }
             | Self::HopFailed {
                 cause: ReleaseCause::NoLiquidity | ReleaseCause::FundingLimit,
                 ..

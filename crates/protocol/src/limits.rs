@@ -49,6 +49,9 @@ pub const MAX_RESERVATION_COUNT: usize = 256;
 pub const MAX_DRAW_COUNT: usize = 8;
 /// Open and pending locks of a hub channel, which one voucher lists (H1).
 pub const MAX_HUB_LOCK_COUNT: usize = 8;
+/// At a kiosk, a lock of a lower rank is not held to the share of the funds that its incoming channel gets,
+/// which other payers' locks may have used. See [`exceeds_share`].
+pub const MIN_LIMITED_RANK: u8 = 4;
 /// Parts of one split payment (M1).
 pub const MAX_PART_COUNT: usize = 12;
 /// Invoices of one payee that are neither paid nor expired.

@@ -46,6 +46,8 @@ pub struct ChannelInfo {
     pub inbound: Amount,
     /// The open locks of both ends, each of which may end in this node's balance.
     pub locked: Amount,
+    /// How many of those locks this node has offered, at most 255.
+    pub offered_lock_count: u8,
     /// Whether a new lock can be signed: the channel is open, resumed and not closing.
     pub is_usable: bool,
     /// Whether the peer has not answered since the boot, so that the balances may be old.

@@ -38,7 +38,7 @@ pub use config::{RouterConfig, RouterOptions};
 pub use probe::{ProbeRequest, ProbeResult, ProbeTerms, RelayReport};
 pub use router::{MessageError, Router};
 pub use search::MAX_INTERACTIVE_TIMEOUT;
-pub use wallet::{HubChannel, PathTest, Reclaimable, ReservedFunds, select_balance};
+pub use wallet::{Budget, HubChannel, PathTest, Reclaimable, ReservedFunds, select_budget};
 pub use wire::{DecodeError, MAX_MESSAGE_BYTES};
 
 /// A fixed seed makes the property tests repeatable. `PROPTEST_CASES` lengthens them.

@@ -468,11 +468,7 @@ impl Router {
 
     /// The most that own channels with `balances` can deliver in one payment, after their peers' fees.
     /// Further relays may charge more.
-    pub fn estimate_max_sendable(
-        &self,
-        now: Instant,
-        balances: &BTreeMap<Address, Amount>,
-    ) -> Amount {
+    pub fn estimate_max_sendable(&self, now: Instant, balances: &[(Address, Amount)]) -> Amount {
         estimate_max_sendable(&self.shared, now, balances)
     }
 

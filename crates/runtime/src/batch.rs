@@ -172,11 +172,19 @@ impl<'a, C: WalletClient> Batch<'a, C> {
             Some(registry.register_run(&options.batch, recipients, &statuses)?)
         };
         // The registry is unlocked, so that an absent recipient delays no other run.
+        let mut predecessor_doubt = None;
         if !due_cents.is_empty() {
-            if options.force && may_lack_payments {
-                find_lost_predecessors(&self, &mut repeats).await;
-            }
-            if let Some(name) = repeats.find_unknown_predecessor(&options.after) {
+            let has_unasked = options.force
+                && may_lack_payments
+                && find_lost_predecessors(&self, &mut repeats).await;
+            let unknown_name = repeats.find_unknown_predecessor(&options.after);
+            if let Some(name) = unknown_name.filter(|_| has_unasked) {
+                predecessor_doubt = Some(format!(
+                    "that needs a recipient that lists a payment of --after {}, and the dry run has stopped \
+                     asking after {MAX_FAILURE_COUNT} that did not answer",
+                    name.to_quoted()
+                ));
+            } else if let Some(name) = unknown_name {
                 let remedy = match (may_lack_payments, options.force) {
                     (false, _) => "",
                     (true, false) => {
@@ -196,8 +204,13 @@ impl<'a, C: WalletClient> Batch<'a, C> {
         let rows = rows.filter(|((_, status), _)| matches!(status, Status::Due { .. }));
         let unverified =
             rows.clone().filter(|(_, it)| options.is_dry_run && **it != HistoryState::Complete);
-        let lost_repeats =
-            find_lost_repeats(&self, &repeats, unverified.map(|((it, _), _)| it)).await;
+        let lost_repeats = match predecessor_doubt {
+            Some(doubt) => {
+                let doubts = due_cents.keys().map(|key| (*key, doubt.clone())).collect();
+                Forecast { doubts, ..Forecast::default() }
+            }
+            None => find_lost_repeats(&self, &repeats, unverified.map(|((it, _), _)| it)).await,
+        };
         let due = rows.clone().map(|((recipient, _), _)| recipient);
         let due = Vec::from_iter(due.filter(|it| !lost_repeats.failures.contains_key(&it.key)));
         let funds = query_client.get_funds().await.map_err(BatchError::Call)?;
@@ -206,8 +219,10 @@ impl<'a, C: WalletClient> Batch<'a, C> {
             // These are asked after their quotes, so that an absent recipient delays no dry run by the timeout.
             let rows = rows.filter(|(_, history)| **history == HistoryState::Complete);
             let payable = rows.map(|((it, _), _)| it);
-            let payable =
-                Vec::from_iter(payable.filter(|it| !forecast.failures.contains_key(&it.key)));
+            let payable = Vec::from_iter(
+                payable
+                    .filter(|it| forecast.is_payable(&it.key) && lost_repeats.is_payable(&it.key)),
+            );
             forecast.extend(find_lost_repeats(&self, &repeats, payable.into_iter()).await);
         }
         forecast.extend(lost_repeats);

@@ -32,6 +32,7 @@ pub(crate) struct Device {
     /// `None` while the device is off.
     pub node: Option<Node>,
     pub boot_count: u32,
+    pub clock_offset_s: i64,
     pub is_ledger_reachable: bool,
     pub ledger_round_trip: std::time::Duration,
     /// The nonces of the direct syncs, in their order.

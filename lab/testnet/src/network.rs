@@ -123,6 +123,17 @@ impl TestNetwork {
         Now { monotonic: self.time, wall: START_TIME + (self.time - Instant(0)) }
     }
 
+    /// Sets the wall clock of `node` ahead by `offset_s`, or behind if that is negative.
+    pub fn set_clock_offset(&mut self, node: NodeIndex, offset_s: i64) {
+        self.devices[node].clock_offset_s = offset_s;
+    }
+
+    fn get_node_now(&self, node: NodeIndex) -> Now {
+        let mut now = self.get_now();
+        now.wall.0 = now.wall.0.saturating_add_signed(self.devices[node].clock_offset_s);
+        now
+    }
+
     /// Runs the nodes for `duration`. It costs no time while every node is off.
     pub fn advance_time(&mut self, duration: Duration) {
         let end = self.time + duration;
@@ -304,7 +315,7 @@ impl TestNetwork {
     /// Stops `node` if it runs, and boots it from `disk_state`.
     pub fn restart_node(&mut self, node: NodeIndex, disk_state: DiskState) {
         self.stop_node(node);
-        let now = self.get_now();
+        let now = self.get_node_now(node);
         self.devices[node].boot(now, disk_state);
         self.devices[node].is_radio_off = false;
         self.handle_outputs(node);
@@ -405,13 +416,13 @@ impl TestNetwork {
     }
 
     fn give_input(&mut self, node: NodeIndex, input: Input) {
-        let now = self.get_now();
+        let now = self.get_node_now(node);
         self.devices[node].handle_input(now, input);
         self.handle_outputs(node);
     }
 
     fn handle_outputs(&mut self, node: NodeIndex) {
-        let now = self.get_now();
+        let now = self.get_node_now(node);
         while let Some(output) = self.devices[node].poll_output(now) {
             match output {
                 Output::Frame { link, bytes, .. } => self.transmit_frame(node, link, bytes),

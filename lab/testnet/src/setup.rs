@@ -80,6 +80,7 @@ impl Setup {
             disk: Disk { store: MemoryStore::default(), channel_list },
             node: None,
             boot_count: 0,
+            clock_offset_s: 0,
             is_ledger_reachable: false,
             ledger_round_trip: LEDGER_ROUND_TRIP,
             forwarder: Default::default(),

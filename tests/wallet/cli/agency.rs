@@ -2,6 +2,7 @@
 
 mod control_total;
 mod faults;
+mod forecasts;
 mod lost_records;
 mod predecessors;
 mod shared_files;

@@ -42,6 +42,8 @@ pub struct Funds {
     pub payable_through_hubs: Amount,
     /// The most that one payment can bring over the channels in reach.
     pub max_receivable: Amount,
+    /// The most that one peer can add to that over its private channel, in reach or not.
+    pub max_private_receivable: Amount,
     /// The peers' balances in all channels that are not closing, in reach or not.
     pub room: Amount,
     /// The peers of the channels that are not closed, and the payees of open reservations.
@@ -71,6 +73,10 @@ pub struct PeerFunds {
     pub silence: Option<Duration>,
     /// This node's balance in the channel.
     pub balance: Amount,
+    /// Whether that channel pays only the peer.
+    pub is_private: bool,
+    /// The most that one payment to the peer can take from that channel: `balance`, unless it is closing.
+    pub direct_limit: Amount,
     /// The most that one payment to the peer can take from reservations.
     pub reserved: Amount,
     /// What this node's hub channels at the peer can send, with the fees.
@@ -79,4 +85,15 @@ pub struct PeerFunds {
     pub releasable: Amount,
     /// Whether the peer has restarted, and takes no voucher on any of those reservations yet (V3).
     pub is_suspended: bool,
+}
+
+impl PeerFunds {
+    /// Returns the most that one payment to the peer can deliver now without routes. The peer takes no fee of it.
+    pub fn compute_payable(&self) -> Amount {
+        match (self.is_in_reach, self.is_suspended) {
+            (false, _) => Amount::ZERO,
+            (true, true) => self.direct_limit,
+            (true, false) => self.direct_limit.max(self.reserved),
+        }
+    }
 }

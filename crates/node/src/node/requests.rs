@@ -173,11 +173,19 @@ impl Node {
                 Response::LockedFunds(self.engine.sum_locked_funds(&payment))
             }
             Request::GetSentHistory { payee } => {
-                self.transport.request_dormant_resumes(now.monotonic);
+                self.transport.request_dormant_resume(
+                    &mut self.engine,
+                    now.monotonic,
+                    payee.to_address(),
+                );
                 Response::HistoryState(self.engine.get_sent_history(payee))
             }
             Request::GetKnownChannelHistory { payee } => {
-                self.transport.request_dormant_resumes(now.monotonic);
+                self.transport.request_dormant_resume(
+                    &mut self.engine,
+                    now.monotonic,
+                    payee.to_address(),
+                );
                 let result =
                     self.engine.confirm_unpaid(HistoryScope::Sent(Some(payee.to_address())));
                 Response::HistoryState(result.err().unwrap_or(HistoryState::Complete))
@@ -195,7 +203,11 @@ impl Node {
                 if self.engine.is_received_refund(&sale) {
                     return Err(ApiError::RefundOfRefund(sale.payment_id).into());
                 }
-                self.transport.request_dormant_resumes(now.monotonic);
+                self.transport.request_dormant_resume(
+                    &mut self.engine,
+                    now.monotonic,
+                    sale.payer.to_address(),
+                );
                 Response::HistoryState(
                     self.call_engine(now, store, |engine, context| {
                         engine.register_refund(context, &sale, id)

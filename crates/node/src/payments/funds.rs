@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
 use meshpay_protocol::limits::MAX_PART_COUNT;
-use meshpay_protocol::{
-    Amount, ChannelPhase, ChannelView, FundingHop, NodeKey, ReservationPhase, ReservationView,
-};
+use meshpay_protocol::{Amount, ChannelPhase, ChannelView, FundingHop, NodeKey, ReservationView};
 
 use super::wallet_view::{Evidence, WalletView};
 use crate::api::io::RequestId;
@@ -116,6 +114,8 @@ fn describe_peer(peers: PeerView, key: NodeKey) -> PeerFunds {
         is_in_reach: peers.is_in_reach(key.to_address()),
         silence: peers.get_silence(key.to_address()),
         balance: Amount::ZERO,
+        is_private: false,
+        direct_limit: Amount::ZERO,
         reserved: Amount::ZERO,
         hub_balance: Amount::ZERO,
         releasable: Amount::ZERO,
@@ -129,6 +129,8 @@ fn list_peers(wallet: &WalletView, channels: &[ChannelView]) -> BTreeMap<NodeKey
         let mut peer = describe_peer(wallet.peers, channel.peer);
         peer.kind = Some(channel.peer_kind);
         peer.balance = channel.get_spendable_balance();
+        peer.is_private = channel.is_private;
+        peer.direct_limit = if channel.is_usable() { peer.balance } else { Amount::ZERO };
         peer.is_in_reach &= channel.phase != ChannelPhase::Resuming;
         peers.insert(peer.key, peer);
     }
@@ -145,7 +147,7 @@ fn list_peers(wallet: &WalletView, channels: &[ChannelView]) -> BTreeMap<NodeKey
             };
         }
     }
-    for view in wallet.engine.iter_hub_channels() {
+    for view in wallet.engine.iter_spendable_hub_channels(wallet.now) {
         let peer = peers.entry(view.hub).or_insert_with(|| describe_peer(wallet.peers, view.hub));
         peer.hub_balance = peer.hub_balance.saturating_add(view.spendable);
     }
@@ -157,8 +159,9 @@ pub(crate) fn compute_funds(wallet: &WalletView) -> Funds {
     let channels = Vec::from_iter(engine.iter_funded_channels());
     let mut peers = list_peers(wallet, &channels);
     let mut releasable = Amount::ZERO;
-    // An open hub channel pays without a close.
-    let is_hub = |view: &ReservationView| view.is_routable && view.phase == ReservationPhase::Open;
+    // A spendable hub channel pays without a close.
+    let hubs = Vec::from_iter(engine.iter_spendable_hub_channels(wallet.now));
+    let is_hub = |view: &ReservationView| hubs.iter().any(|hub| hub.reservation == view.id);
     let automatic = wallet.get_funds().iter_automatic().filter(|view| !is_hub(view));
     for view in automatic.filter(|it| wallet.is_reclaimable(it, Evidence::Likely)) {
         let amount = view.compute_unspent();
@@ -177,7 +180,7 @@ pub(crate) fn compute_funds(wallet: &WalletView) -> Funds {
     inbound.sort_unstable();
     let mut outbound =
         BTreeMap::from_iter(usable.map(|it| (it.peer.to_address(), it.get_spendable_balance())));
-    let max_sendable = router.estimate_max_sendable(now, &outbound);
+    let max_sendable = router.estimate_max_sendable(now, &Vec::from_iter(outbound.clone()));
     let reclaimable = wallet.iter_reclaimable(Evidence::Likely).filter(|view| !is_hub(view));
     for ([sender, receiver], amount) in reclaimable.flat_map(|it| wallet.compute_returned_funds(it))
     {
@@ -188,11 +191,11 @@ pub(crate) fn compute_funds(wallet: &WalletView) -> Funds {
         }
     }
 
+    let mut outbound = Vec::from_iter(outbound);
     let payable_without_hubs = router.estimate_max_sendable(now, &outbound);
-    for hub in peers.values().filter(|peer| peer.is_in_reach && peer.hub_balance > Amount::ZERO) {
-        let balance = outbound.entry(hub.key.to_address()).or_default();
-        *balance = balance.saturating_add(hub.hub_balance);
-    }
+    // Each hub channel needs a part of its own, which pays a fee of its own.
+    let hubs_in_reach = hubs.iter().filter(|hub| peers[&hub.hub].is_in_reach);
+    outbound.extend(hubs_in_reach.map(|hub| (hub.hub.to_address(), hub.spendable)));
     let max_payable = router.estimate_max_sendable(now, &outbound);
 
     let voucher_waits = engine.list_voucher_waits();
@@ -238,6 +241,11 @@ pub(crate) fn compute_funds(wallet: &WalletView) -> Funds {
         max_payable,
         payable_through_hubs: max_payable.saturating_sub(payable_without_hubs),
         max_receivable: inbound.iter().rev().take(MAX_PART_COUNT).copied().sum(),
+        max_private_receivable: (channels.iter())
+            .filter(|it| it.is_usable() && it.is_private)
+            .map(|it| it.peer_balance)
+            .max()
+            .unwrap_or_default(),
         room: channels.iter().filter(|it| it.is_routable()).map(|it| it.peer_balance).sum(),
         voucher_waits,
         duplicate_key_reporters,

@@ -2,13 +2,15 @@
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use meshpay_base::{Address, MAX_INTERACTIVE_TIMEOUT, NodeKind, Now, Timestamp};
+use meshpay_base::{Address, NodeKind, Now};
+use meshpay_protocol::limits::MAX_HUB_LOCK_COUNT;
 use meshpay_protocol::{
     Amount, ChannelPhase, Engine, HubChannelView, NodeKey, ReservationId, ReservationPhase,
     ReservationView, Store,
 };
-use meshpay_routing::{ChannelInfo, HubChannel, Reclaimable, ReservedFunds, select_balance};
+use meshpay_routing::{Budget, ChannelInfo, HubChannel, Reclaimable, ReservedFunds, select_budget};
 
 use crate::context::NodeContext;
 use crate::pathfinding::Pathfinder;
@@ -67,7 +69,7 @@ impl<'a> WalletView<'a> {
         self.funds.get_or_init(|| measure_funds(self.engine, self.reservations, self.now))
     }
 
-    /// Lists the hub channels that take locks.
+    /// Lists the hub channels that a payment can spend.
     pub fn list_hub_channels(&self) -> Vec<HubChannel> {
         let describe_hub = |view: HubChannelView| HubChannel {
             id: view.reservation,
@@ -78,6 +80,7 @@ impl<'a> WalletView<'a> {
                 outbound: view.spendable,
                 inbound: view.capacity.saturating_sub(view.spendable),
                 locked: view.locked,
+                offered_lock_count: (MAX_HUB_LOCK_COUNT - view.interactive_slot_count) as u8,
                 // A lock waits for the resume, and hastens it.
                 is_usable: true,
                 is_resuming: false,
@@ -85,31 +88,30 @@ impl<'a> WalletView<'a> {
             },
             capacity: view.capacity,
             funding_fee: view.funding_fee,
+            interactive_slot_count: view.interactive_slot_count,
+            long_slot_count: view.long_slot_count,
         };
-        self.engine.iter_hub_channels().map(describe_hub).collect()
+        self.engine.iter_spendable_hub_channels(self.now).map(describe_hub).collect()
     }
 
-    /// Returns the reservation whose hub channel takes a lock of `amount` to `peer` that ends by
-    /// `deadline`, unless the ledger channel with `peer` takes it. The router has divided by the same rule.
+    /// Returns the reservation whose hub channel takes a lock of `amount` through `peer` with `time_left`,
+    /// unless the ledger channel with `peer` takes it. The router has divided by the same budgets.
     pub fn select_hub_channel(
         &self,
         peer: NodeKey,
         amount: Amount,
-        deadline: Timestamp,
+        time_left: Duration,
     ) -> Option<ReservationId> {
-        let channel = self.engine.get_channel_with(peer.to_address());
-        let channel = channel.filter(|channel| channel.phase == ChannelPhase::Open);
-        let is_interactive = deadline - self.now.wall <= MAX_INTERACTIVE_TIMEOUT;
-        let hubs = self.engine.iter_hub_channels().filter(|view| view.hub == peer).map(|view| {
-            let has_slot =
-                if is_interactive { view.has_interactive_slot } else { view.has_long_slot };
-            let takes_lock = has_slot && deadline <= view.expiry;
-            (Some(view.reservation), if takes_lock { view.spendable } else { Amount::ZERO })
-        });
-        let (ids, balances): (Vec<_>, Vec<_>) =
-            (channel.map(|it| (None, it.get_spendable_balance())).into_iter()).chain(hubs).unzip();
+        let channel = (self.engine.get_channel_with(peer.to_address()))
+            .filter(|channel| channel.phase == ChannelPhase::Open && channel.is_routable());
+        let mut budgets = Vec::from_iter(
+            channel.map(|it| Budget::from_balance(self.engine.get_spendable(it.id))),
+        );
+        let hubs = self.list_hub_channels();
+        let hubs = hubs.iter().filter(|hub| hub.channel.peer == peer.to_address());
+        budgets.extend(hubs.map(|hub| hub.get_budget(time_left)));
         // Any of them names the shortage better than a missing channel does.
-        *ids.get(select_balance(&balances, amount).unwrap_or(0))?
+        Some(budgets.get(select_budget(&budgets, amount).unwrap_or(0))?.hub?.id)
     }
 
     /// Returns the money that the router may use beside the channels' balances.

@@ -14,6 +14,8 @@ use meshpay_protocol::{ChannelId, ChannelPhase, ChannelView, Engine};
 const REQUEST_LIFETIME: Duration = Duration::from_secs(15);
 /// A node that waits for all its peers asks one of them this often, in turn.
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// The most dormant peers that clients have asked at one time, as many as a batch pays at one time.
+const MAX_VERIFICATION_COUNT: usize = 32;
 /// The pause after each round, which doubles. A peer that sleeps for days then costs little.
 const ROUND_PAUSES: [Duration; 2] = [Duration::from_secs(60), Duration::from_secs(1800)];
 
@@ -21,6 +23,8 @@ pub(super) struct PrivateResumes {
     dormant_peers: BTreeSet<Address>,
     /// Until when each of those may be asked although it is no neighbor.
     requests: Deadlines<Address>,
+    /// The dormant peers that are asked for a client, and until when.
+    verifications: Deadlines<Address>,
     next_poll_at: Option<Instant>,
     last_polled_peer: Option<Address>,
     round_pause: Duration,
@@ -33,6 +37,7 @@ impl PrivateResumes {
         Self {
             dormant_peers: BTreeSet::new(),
             requests: Deadlines::default(),
+            verifications: Deadlines::default(),
             next_poll_at: None,
             last_polled_peer: None,
             round_pause: ROUND_PAUSES[0],
@@ -45,10 +50,12 @@ impl PrivateResumes {
     }
 
     pub fn update_channel(&mut self, channel: &ChannelView) {
-        match is_dormant(channel) {
-            true => self.dormant_peers.insert(channel.peer.to_address()),
-            false => self.dormant_peers.remove(&channel.peer.to_address()),
-        };
+        let peer = channel.peer.to_address();
+        if is_dormant(channel) {
+            self.dormant_peers.insert(peer);
+        } else if self.dormant_peers.remove(&peer) {
+            self.verifications.set(peer, None);
+        }
     }
 
     /// Lets the channel with `peer` resume over any live path, because a payment needs it.
@@ -67,12 +74,21 @@ impl PrivateResumes {
         }
     }
 
-    /// Asks each dormant peer once, unless a round or its pause is running.
-    pub fn request_round(&mut self, now: Instant) {
-        if !self.dormant_peers.is_empty() {
+    /// Requests the resume with `peer` for a client that waits for the history of its payments to `peer`. Returns
+    /// whether that request is new. Beyond [`MAX_VERIFICATION_COUNT`] peers, it starts a round over all instead.
+    pub fn request_verification(&mut self, now: Instant, peer: Address) -> bool {
+        while self.verifications.pop_due(now).is_some() {}
+        if !self.dormant_peers.contains(&peer) || self.verifications.get(peer).is_some() {
+            return false;
+        }
+        if self.verifications.len() == MAX_VERIFICATION_COUNT {
             self.is_round_requested = true;
             self.next_poll_at.get_or_insert(now);
+            return false;
         }
+        self.verifications.set(peer, Some(now + REQUEST_LIFETIME));
+        self.request_resume(now, peer);
+        true
     }
 
     /// Returns the peer whose turn it is, and requests its resume.

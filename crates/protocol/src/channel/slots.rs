@@ -83,10 +83,11 @@ impl Channel {
         }
     }
 
-    /// Returns whether another lock of `class` fits into the state, behind the signed locks and the queued ones of `class`.
-    pub fn has_capacity(&self, class: LockClass) -> bool {
+    /// Counts the further locks of `class` that fit into the state, behind the signed locks and the queued ones of `class`.
+    pub fn count_free_slots(&self, class: LockClass) -> usize {
         let overtaken_count = self.queued_locks.len() - self.count_queued_locks(class);
-        self.iter_unresolved_locks().count() - overtaken_count < self.get_max_lock_count(class)
+        let used_count = self.iter_unresolved_locks().count() - overtaken_count;
+        self.get_max_lock_count(class).saturating_sub(used_count)
     }
 
     pub fn count_queued_locks(&self, class: LockClass) -> usize {

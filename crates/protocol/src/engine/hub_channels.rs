@@ -1,6 +1,6 @@
 //! The roles' part in hub channels, and the requests of the engine's caller for them.
 
-use meshpay_base::{Address, Timestamp};
+use meshpay_base::{Address, MAX_INTERACTIVE_TIMEOUT, Now, Timestamp};
 
 use super::channel_set::{ChannelChange, HintsById};
 use super::recovery::history_verifier::Source;
@@ -8,6 +8,7 @@ use super::roles::Roles;
 use super::{Context, Engine, Scope};
 use crate::amount::Amount;
 use crate::channel::{Channel, LockClass, LockStep};
+use crate::clock::Clock;
 use crate::funding::{OpenedCondition, compute_payout};
 use crate::keys::NodeKey;
 use crate::lock::{ChannelId, LockReference, ReleaseCause};
@@ -32,10 +33,10 @@ pub struct HubChannelView {
     pub spendable: Amount,
     /// What the unresolved locks hold.
     pub locked: Amount,
-    /// Whether the channel can take another lock of an interactive payment.
-    pub has_interactive_slot: bool,
-    /// Whether it can take another lock of any other payment (C6).
-    pub has_long_slot: bool,
+    /// How many further locks of interactive payments the channel can take.
+    pub interactive_slot_count: usize,
+    /// How many further locks of any other payments it can take (C6).
+    pub long_slot_count: usize,
     /// No lock's deadline may be later (H4).
     pub expiry: Timestamp,
     /// Whether the hub has answered in this boot. Until then a lock waits, and `spendable` may be too high.
@@ -57,12 +58,17 @@ impl HubChannelView {
             funding_fee: hub.funding_fee,
             spendable: channel.get_spendable(),
             locked: channel.iter_unresolved_locks().map(|lock| lock.amount).sum(),
-            has_interactive_slot: channel.has_capacity(LockClass::Interactive),
-            has_long_slot: channel.has_capacity(LockClass::Long),
+            interactive_slot_count: channel.count_free_slots(LockClass::Interactive),
+            long_slot_count: channel.count_free_slots(LockClass::Long),
             expiry: condition.expiry,
             is_resumed: channel.is_resumed,
             is_pending: channel.copy.is_pending(),
         })
+    }
+
+    /// Returns whether a new lock has the time to reach the hub before the expiry, by the clocks of both ends (H4).
+    pub(super) fn is_spendable(&self, clock: &Clock, now: Now) -> bool {
+        clock.get_later_time(now, self.hub.to_address()) + MAX_INTERACTIVE_TIMEOUT < self.expiry
     }
 
     /// Computes what the relays under the reservation take at most for a lock of `amount` (V1).
@@ -77,6 +83,16 @@ impl Engine {
     /// Iterates over the hub channels on which this node can offer a lock.
     pub fn iter_hub_channels(&self) -> impl Iterator<Item = HubChannelView> {
         self.channels.iter_funded_hub_channels().filter_map(HubChannelView::new)
+    }
+
+    /// Iterates over the hub channels whose money a payment can spend at `now`, whatever its timeout.
+    pub fn iter_spendable_hub_channels(&self, now: Now) -> impl Iterator<Item = HubChannelView> {
+        self.iter_hub_channels().filter(move |view| view.is_spendable(&self.services.clock, now))
+    }
+
+    /// Returns what a new lock can hold on channel `id`, of either kind. Unlike a view's balance, it omits the queued locks.
+    pub fn get_spendable(&self, id: ChannelId) -> Amount {
+        self.channels.get(id).map_or(Amount::ZERO, Channel::get_spendable)
     }
 
     /// Returns the condition and the committed state of a hub channel with `peer` that is not closed.

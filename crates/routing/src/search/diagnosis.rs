@@ -99,6 +99,11 @@ fn find_blocked_hop(step: &SearchContext<'_>, plan: &Plan) -> Option<([Address; 
     let path = plan.find_unfunded_path()?;
     let index = path.iter().position(|hop| plan.costs[hop.edge][hop.side] == BLOCKED)?;
     let hop = plan.get_hop_ends(path[index]);
+    // A split leaves out a channel whose peer is absent, whatever its balance.
+    let is_funded = || step.find_own_channel(hop[1]).is_some_and(|own| own.can_send(plan.amount));
+    if index == 0 && is_funded() && !plan.may_be_live(hop[1]) {
+        return Some((hop, ReleaseCause::Unreachable));
+    }
     let is_open = index > 0 || step.iter_open_channels().any(|own| own.peer == hop[1]);
     Some((hop, if is_open { ReleaseCause::NoLiquidity } else { ReleaseCause::UnknownPeer }))
 }
@@ -122,6 +127,9 @@ pub fn diagnose_shortfall(
     }
     let inbound = plan.iter_last_hops().map(|hop| flow.residual[hop.edge][hop.side]);
     let is_payee_full = inbound.sum::<Amount>() < missing && plan.has_all_last_hops();
+    if flow.lacks_slot && !is_payee_full {
+        return FailureReason::TooManyParts { part_count: flow.parts.len() as u8 };
+    }
     let last_route = flow.parts.last().map(|part| part.get_route()).unwrap_or_default();
     let full_hop = (iter_hops(step.get_payer(), &last_route).last())
         .or_else(|| Some(plan.get_hop_ends(plan.iter_last_hops().next()?)));
@@ -131,7 +139,21 @@ pub fn diagnose_shortfall(
     (full_hop.filter(|_| is_payee_full).map(|hop| (hop, ReleaseCause::NoLiquidity)))
         .or_else(|| failures.iter_hops().find(|(hop, _)| is_blocked(*hop)))
         .or_else(|| find_blocked_hop(step, plan))
+        .or_else(|| Some((find_full_relay(step, plan, flow, missing)?, ReleaseCause::NoLiquidity)))
         .map_or(FailureReason::NoLiquidity, |(hop, cause)| step.describe_hop_failure(hop, cause))
+}
+
+/// A hop between two relays on which `flow` leaves too little for `missing`.
+fn find_full_relay(
+    step: &SearchContext<'_>,
+    plan: &Plan,
+    flow: &Flow,
+    missing: Amount,
+) -> Option<[Address; 2]> {
+    let hops = flow.parts.iter().flat_map(|part| plan.find_route(&part.get_route()));
+    let full_hops = hops.filter(|hop| flow.residual[hop.edge][hop.side] < missing);
+    let mut ends = flow.refusing_hop.into_iter().chain(full_hops).map(|hop| plan.get_hop_ends(hop));
+    ends.find(|&[from, to]| from != step.get_payer() && to != step.order.payee)
 }
 
 /// The fee of `flow` with `missing` more, if the own channels cannot pay for that.

@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use meshpay_base::{Address, Instant};
-use meshpay_protocol::Amount;
-use meshpay_protocol::limits::{MAX_PART_COUNT, exceeds_share};
+use meshpay_protocol::limits::{MAX_PART_COUNT, MIN_LIMITED_RANK, exceeds_share};
+use meshpay_protocol::{Amount, Hop};
 
 use super::attempts::MAX_REJECTED_PATH_COUNT;
 use super::plan::Plan;
@@ -13,8 +13,9 @@ use super::step::{SearchContext, iter_hops};
 use crate::cache::Loads;
 use crate::context::Shared;
 use crate::fees::{Part, sum_fees};
+use crate::graph::Graph;
 use crate::path::{self, BLOCKED, Costs};
-use crate::wallet::{Reclaimable, select_balance};
+use crate::wallet::{Budget, Reclaimable, compute_funding_fee, select_budget};
 
 /// Added to every hop. A part on a longer route pays more fees and takes funds from other parts.
 const HOP_PENALTY_MS: u32 = 2000;
@@ -41,6 +42,10 @@ pub struct Flow {
     pub residual: Capacities,
     /// What the own channels held together before the parts.
     pub own_balance: Amount,
+    /// Whether a further part lacked a slot, in the payment or in a hub channel.
+    pub lacks_slot: bool,
+    /// The last hop of a relay that has refused a further part although it had a balance.
+    pub refusing_hop: Option<path::Hop>,
 }
 
 impl Flow {
@@ -49,7 +54,13 @@ impl Flow {
     pub fn compute(division: &Division<'_>, capacities: &Capacities) -> Self {
         let own_balance = division.step.sum_balances_after(division.closes);
         let [widest, shortest] = [division.amount, Amount(1)].map(|min_capacity| {
-            let mut flow = Self { parts: Vec::new(), residual: capacities.clone(), own_balance };
+            let mut flow = Self {
+                parts: Vec::new(),
+                residual: capacities.clone(),
+                own_balance,
+                lacks_slot: false,
+                refusing_hop: None,
+            };
             flow.add_parts(division, min_capacity);
             flow
         });
@@ -67,7 +78,7 @@ impl Flow {
 
     /// Adds the cheapest paths whose hops have `min_capacity`, which halves whenever none is left.
     fn add_parts(&mut self, division: &Division<'_>, mut min_capacity: Amount) {
-        let Division { step, plan, open_parts, amount, .. } = *division;
+        let Division { step, plan, open_parts, amount, closes } = *division;
         let (mut costs, mut rejected_count) = (plan.costs.clone(), 0);
         let mut is_halving = false;
         costs.iter_mut().flatten().for_each(|cost| path::add_penalty(cost, HOP_PENALTY_MS));
@@ -92,13 +103,25 @@ impl Flow {
                 continue;
             };
             is_halving = false;
-            let price = |amount| Part { hops: plan.price_path(step, &path, amount), amount };
-            if let Some(hop) = self.find_full_hop(division, &path, &price(Amount(1))) {
+            let (budgets, lacks_slot) =
+                deduct_parts(step, plan.get_hop_ends(path[0])[1], closes, &self.parts)
+                    .expect("each part fits a budget");
+            let price = |amount| {
+                let mut part = Part { hops: plan.price_path(step, &path, amount), amount };
+                part.hops[0].fee = compute_funding_fee(&budgets, part.get_lock_amount(0));
+                part
+            };
+            if let Some(hop) = self.find_full_hop(division, &budgets, &path, &price(Amount(1))) {
+                match hop.edge == path[0].edge {
+                    true => self.lacks_slot |= lacks_slot,
+                    false => self.refusing_hop = Some(hop),
+                }
                 costs[hop.edge][hop.side] = BLOCKED;
                 rejected_count += 1;
                 continue;
             }
-            let fits = |amount| self.find_full_hop(division, &path, &price(amount)).is_none();
+            let fits =
+                |amount| self.find_full_hop(division, &budgets, &path, &price(amount)).is_none();
             let part = price(find_max_amount(remaining, fits));
             for (index, hop) in path.iter().enumerate() {
                 let residual = &mut self.residual[hop.edge][hop.side];
@@ -107,41 +130,48 @@ impl Flow {
             }
             self.parts.push(part);
         }
+        self.lacks_slot |= open_parts.len() + self.parts.len() == MAX_PART_COUNT;
     }
 
-    /// A hop of `path` that would refuse `part`, in some order of arrival of the parts.
+    /// A hop of `path` that would refuse `part`, in some order of arrival of the parts. `budgets` are
+    /// those of the first hop.
     fn find_full_hop(
         &self,
         division: &Division<'_>,
+        budgets: &[Budget],
         path: &[path::Hop],
         part: &Part,
     ) -> Option<path::Hop> {
         let is_full = |&(index, hop): &(usize, &path::Hop)| {
-            let free = self.residual[hop.edge][hop.side].checked_sub(part.get_lock_amount(index));
+            let amount = part.get_lock_amount(index);
+            let free = self.residual[hop.edge][hop.side].checked_sub(amount);
             let (Some(free), 1..) = (free, index) else {
-                return free.is_none() || !self.fits_one_channel(division, part);
+                return free.is_none() || select_budget(budgets, amount).is_none();
             };
             let ends = [part.hops[index - 1].node, part.hops[index].node];
             let parts = division.open_parts.iter().chain(&self.parts).chain([part]);
-            !division.plan.graph.is_phone(ends[0]) && exceeds_kiosk_share(parts, ends, free)
+            !division.plan.graph.is_phone(ends[0])
+                && exceeds_kiosk_share(parts, ends, free)
+                && self.estimate_rank(division, &part.hops[..index]) >= MIN_LIMITED_RANK.into()
         };
         path.iter().enumerate().find(is_full).map(|(_, hop)| *hop)
     }
 
-    /// Whether one of the payer's channels with the first hop of `part` takes it. A hub may have several.
-    fn fits_one_channel(&self, division: &Division<'_>, part: &Part) -> bool {
-        let peer = part.hops[0].node;
-        if !division.step.is_hub(peer) {
-            return true;
-        }
-        let mut balances = division.step.list_own_balances(peer, division.closes);
-        self.parts.iter().chain([part]).filter(|part| part.hops[0].node == peer).all(|part| {
-            let amount = part.get_lock_amount(0);
-            let index = select_balance(&balances, amount);
-            index
-                .inspect(|&index| balances[index] = balances[index].saturating_sub(amount))
-                .is_some()
-        })
+    /// The highest rank that a further part has at the last of `hops`: the most locks of this payer that
+    /// precede it on one channel.
+    fn estimate_rank(&self, division: &Division<'_>, hops: &[Hop]) -> usize {
+        let peer = hops[0].node;
+        let count_first_hops =
+            |parts: &[Part]| parts.iter().filter(|part| part.hops[0].node == peer).count();
+        let channels = division.step.iter_own_channels().filter(|own| own.peer == peer);
+        let offered_count: usize = channels.map(|own| usize::from(own.offered_lock_count)).sum();
+        let first_rank = offered_count.max(count_first_hops(division.open_parts))
+            + count_first_hops(&self.parts);
+        let ranks = hops.windows(2).map(|pair| {
+            let parts = division.open_parts.iter().chain(&self.parts);
+            parts.filter_map(|part| part.find_hop([pair[0].node, pair[1].node])).count()
+        });
+        ranks.fold(first_rank, usize::max)
     }
 
     fn block_narrow_hops(&self, costs: &Costs, min_capacity: Amount) -> Costs {
@@ -150,6 +180,29 @@ impl Flow {
         };
         costs.iter().zip(&self.residual).map(block).collect()
     }
+}
+
+/// Returns what `parts` leave of the budgets of the first hop `peer` after `closes`, unless one fits none. Also returns
+/// whether they take the last slot of a budget that has money left. That budget takes no further part, which would wait
+/// for the end of its own set.
+pub fn deduct_parts<'a>(
+    step: &'a SearchContext<'_>,
+    peer: Address,
+    closes: &[&Reclaimable],
+    parts: &[Part],
+) -> Option<(Vec<Budget<'a>>, bool)> {
+    let (mut budgets, mut lacks_slot) = (step.list_budgets(peer, closes), false);
+    for part in parts.iter().filter(|part| part.hops[0].node == peer) {
+        let amount = part.get_lock_amount(0);
+        let index = select_budget(&budgets, amount)?;
+        let budget = &mut budgets[index];
+        budget.balance = budget.balance.saturating_sub(amount);
+        budget.slot_count = budget.slot_count.saturating_sub(1);
+        if budget.slot_count == 0 {
+            lacks_slot |= budgets.remove(index).balance > Amount::ZERO;
+        }
+    }
+    Some((budgets, lacks_slot))
 }
 
 /// Adds what `parts` lock on each hop to `loads`.
@@ -189,22 +242,45 @@ fn find_max_amount(max_amount: Amount, fits: impl Fn(Amount) -> bool) -> Amount 
     Amount(low)
 }
 
-/// The most that own channels with `balances` can deliver in one payment, after their peers' fees.
+/// The most that own channels can deliver in one payment, after their peers' fees. `balances` has the peer and the
+/// balance of each. A peer that can forward nothing counts only if the node has no other kind of peer, and then alone.
 pub fn estimate_max_sendable(
     shared: &Shared,
     now: Instant,
-    balances: &BTreeMap<Address, Amount>,
+    balances: &[(Address, Amount)],
 ) -> Amount {
     // The table may lack a hub, which an earlier payment has left in the cache.
     let mut graph = shared.cache.get_graph(shared.table.get_graph(), shared.get_tick(now));
     graph.merge(shared.table.get_graph());
-    let mut channels = Vec::from_iter(balances);
-    channels.sort_by_key(|(_, balance)| Reverse(**balance));
-    let amounts = channels.into_iter().take(MAX_PART_COUNT).map(|(&peer, &balance)| {
+    let compute_deliverable = |(peer, balance): (Address, Amount)| {
         let fees = shared.fee_demands.get_policy(now, &graph, peer);
         find_max_amount(balance, |amount| {
             fees.compute_fee(amount).saturating_add(amount) <= balance
         })
-    });
-    amounts.sum()
+    };
+    let mut channels = balances.to_vec();
+    channels.sort_by_key(|(_, balance)| Reverse(*balance));
+    let can_forward = |peer| !is_dead_end(&graph, shared.config.address, peer);
+    let peers = shared.table.get_own_channels().keys().chain(balances.iter().map(|it| &it.0));
+    if !peers.copied().any(can_forward) {
+        return channels.first().copied().map_or(Amount::ZERO, compute_deliverable);
+    }
+    channels.retain(|it| can_forward(it.0));
+    channels.into_iter().take(MAX_PART_COUNT).map(compute_deliverable).sum()
+}
+
+/// Whether `graph` has every channel of `peer`, and `peer` has money in none but that with `payer`.
+fn is_dead_end(graph: &Graph, payer: Address, peer: Address) -> bool {
+    let Some(vertex) = graph.find_vertex(peer) else { return false };
+    let mut edge_count = 0;
+    for (index, side) in graph.iter_incident_edges(vertex) {
+        let edge = &graph.get_edges()[index];
+        if graph.get_edge_vertices(edge)[1 - side].address != payer
+            && edge.state.liquidity[side].get_max() > Amount::ZERO
+        {
+            return false;
+        }
+        edge_count += usize::from(!edge.state.is_closed());
+    }
+    (1..=edge_count).contains(&graph.get_vertices()[vertex].degree.into())
 }

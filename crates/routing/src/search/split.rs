@@ -16,7 +16,7 @@ use super::attempts::MAX_ATTEMPT_COUNT;
 use super::diagnosis::{
     awaits_payee, diagnose_carried_hop, diagnose_own_channels, diagnose_shortfall,
 };
-use super::flow::{Capacities, Division, Flow, add_loads};
+use super::flow::{Capacities, Division, Flow, add_loads, deduct_parts};
 use super::hubs::list_hub_routes;
 use super::knowledge::SearchCache;
 use super::plan::Plan;
@@ -231,10 +231,10 @@ impl Split {
         let mut needed = Loads::new();
         add_loads(&mut needed, step.get_payer(), &self.quoted_parts);
         needed.into_iter().all(|(hop, amount)| {
-            let own = step.find_own_channel(hop[1]);
             !knowledge.failures.is_excluded(step.now, hop)
                 && self.reported.get(&hop).is_none_or(|&balance| amount <= balance)
-                && (hop[0] != step.get_payer() || own.is_some_and(|own| own.can_send(amount)))
+                && (hop[0] != step.get_payer()
+                    || deduct_parts(step, hop[1], &[], &self.quoted_parts).is_some())
         })
     }
 
@@ -248,9 +248,15 @@ impl Split {
     ) -> Result<Vec<Part>, FailureReason> {
         knowledge.probes.iter_overdue_routes(step.now).for_each(|route| plan.penalize_route(route));
         // A probe is not carried, but a quote promises that the route works.
-        let can_probe = self.purpose != Purpose::Payment || !plan.is_carried();
-        let estimate = if can_probe { Estimate::High } else { Estimate::Low };
-        let mut flow = self.compute_flow(step, plan, amount, estimate, &[]);
+        let is_carried = self.purpose == Purpose::Payment && plan.is_carried();
+        let carried_flow =
+            is_carried.then(|| self.compute_flow(step, plan, amount, Estimate::Low, &[]));
+        // A customer's payment that needs a close tests its routes as its quote does, since the mesh may be wrong.
+        let may_close = step.schedule.is_interactive && !step.get_reclaimable().is_empty();
+        let carried_flow = carried_flow.filter(|flow| !may_close || amount <= flow.sum_amounts());
+        let can_probe = carried_flow.is_none();
+        let mut flow = carried_flow
+            .unwrap_or_else(|| self.compute_flow(step, plan, amount, Estimate::High, &[]));
         let mut routes = flow.parts.clone();
         let is_short = flow.sum_amounts() < amount;
         if can_probe && is_short {
@@ -285,7 +291,7 @@ impl Split {
         let closes = candidates.list_all();
         if can_probe && is_short && !closes.is_empty() && amount <= step.sum_balances_after(&closes)
         {
-            let reclaimed = self.compute_flow(step, plan, amount, estimate, &closes);
+            let reclaimed = self.compute_flow(step, plan, amount, Estimate::High, &closes);
             if (flow.sum_amounts()..amount).contains(&reclaimed.sum_amounts()) {
                 flow = reclaimed;
             }
@@ -388,8 +394,7 @@ impl Split {
             let Some((edge, side)) = graph.find_edge(hop[0], hop[1]) else { continue };
             let capacity = &mut capacities[edge][side];
             if hop[0] == payer {
-                let balances = step.list_own_balances(hop[1], closes);
-                *capacity = step.deduct_batch_load(hop, balances.into_iter().sum());
+                *capacity = step.deduct_batch_load(hop, step.sum_budgets(hop[1], closes));
                 continue;
             }
             let balance = match (self.reported.get(&hop), estimate) {

@@ -9,7 +9,7 @@ use super::schedule::Schedule;
 use crate::cache::{Batch, Loads};
 use crate::context::Shared;
 use crate::fees::sum_fees;
-use crate::wallet::{HubChannel, Reclaimable, sum_returned};
+use crate::wallet::{Budget, HubChannel, Reclaimable, compute_funding_fee, sum_returned};
 use crate::{ChannelInfo, QuoteOptions, Radio, SearchId};
 
 /// How much longer a reply takes through full queues.
@@ -45,6 +45,11 @@ impl Order {
     /// The hops into the payee that the invoice of a quote cannot use.
     pub fn iter_excluded_hops(&self) -> impl Iterator<Item = [Address; 2]> {
         self.quote.excluded_peers.iter().map(|&peer| [peer, self.payee])
+    }
+
+    /// The time from `now` to the payment's deadline. A quote gets half of its payment's timeout.
+    fn get_time_left(&self, now: Instant) -> Duration {
+        if self.is_quote { 2 * self.timeout } else { self.started_at + self.timeout - now }
     }
 
     pub fn get_give_up_time(&self) -> Instant {
@@ -142,8 +147,8 @@ impl SearchContext<'_> {
         channels.max_by_key(|own| (own.is_usable, own.outbound))
     }
 
-    /// What each usable channel with `peer` can send after the reservations in `closes` are closed.
-    pub fn list_own_balances(&self, peer: Address, closes: &[&Reclaimable]) -> Vec<Amount> {
+    /// The budget of each usable channel with `peer` after the reservations in `closes` are closed.
+    pub fn list_budgets(&self, peer: Address, closes: &[&Reclaimable]) -> Vec<Budget<'_>> {
         let returned = sum_returned(closes.iter().copied(), [self.get_payer(), peer]);
         let ordinary = self.find_ledger_channel(peer).filter(|own| own.is_usable);
         let hubs = self.iter_hubs().filter(|hub| {
@@ -151,16 +156,25 @@ impl SearchContext<'_> {
                 && hub.channel.is_usable
                 && closes.iter().all(|close| close.id != hub.id)
         });
-        let ordinary = ordinary.map(|own| own.outbound.saturating_add(returned));
-        ordinary.into_iter().chain(hubs.map(|hub| hub.channel.outbound)).collect()
+        let ordinary =
+            ordinary.map(|own| Budget::from_balance(own.outbound.saturating_add(returned)));
+        let time_left = self.order.get_time_left(self.now);
+        ordinary.into_iter().chain(hubs.map(|hub| hub.get_budget(time_left))).collect()
+    }
+
+    /// What those channels can send together.
+    pub fn sum_budgets(&self, peer: Address, closes: &[&Reclaimable]) -> Amount {
+        self.list_budgets(peer, closes).iter().map(|budget| budget.balance).sum()
     }
 
     /// Sets the fee of the first of `hops`, which deliver `amount`, to that of the relays under its hub.
     pub fn add_funding_fee(&self, hops: &mut [Hop], amount: Amount) {
         let Some((first, rest)) = hops.split_first_mut() else { return };
         let lock_amount = amount.saturating_add(sum_fees(rest));
-        let hubs = self.iter_hubs().filter(|hub| hub.channel.peer == first.node);
-        first.fee = hubs.map(|hub| hub.compute_funding_fee(lock_amount)).max().unwrap_or_default();
+        first.fee = match self.is_hub(first.node) {
+            true => compute_funding_fee(&self.list_budgets(first.node, &[]), lock_amount),
+            false => Amount::ZERO,
+        };
     }
 
     pub fn find_batch(&self) -> Option<&Batch> {

@@ -46,6 +46,7 @@ fn run_search(is_quote: bool) -> (Duration, FailureReason) {
         outbound: Amount(1000),
         inbound: Amount(1000),
         locked: Amount::ZERO,
+        offered_lock_count: 0,
         is_usable: true,
         is_resuming: false,
         is_pending: false,

@@ -207,6 +207,7 @@ impl Network {
             outbound: Amount(self.balances[node][&peer]),
             inbound: Amount(self.balances[peer][&node]),
             locked: Amount(0),
+            offered_lock_count: 0,
             is_usable: true,
             is_resuming: false,
             is_pending: false,

@@ -45,6 +45,7 @@ fn create_router(node: usize) -> Router {
             outbound: Amount(500),
             inbound: Amount(500),
             locked: Amount(0),
+            offered_lock_count: 0,
             is_usable: true,
             is_resuming: false,
             is_pending: false,

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use crate::model::{Failure, Funds, FundsState, PayRequest, QuoteRequest, Text, format_amount};
 use futures_util::{StreamExt, stream};
+use meshpay_base::MAX_INTERACTIVE_TIMEOUT;
 use meshpay_protocol::{FailureReason, NodeKey};
 
 use super::recipients::Recipient;
@@ -31,6 +32,11 @@ pub struct Forecast {
 }
 
 impl Forecast {
+    /// Whether the row of `key` has neither a failure nor a doubt.
+    pub(super) fn is_payable(&self, key: &NodeKey) -> bool {
+        !self.failures.contains_key(key) && !self.doubts.contains_key(key)
+    }
+
     /// Adds the failures and the doubts of `other`.
     pub(super) fn extend(&mut self, other: Self) {
         self.failures.extend(other.failures);
@@ -46,12 +52,19 @@ pub(super) async fn forecast_payments<'a, C: WalletClient>(
     due: &[&'a Recipient],
 ) -> Result<Forecast, BatchError<C::Error>> {
     let peers: HashMap<_, _> = funds.peers.iter().map(|peer| (peer.key, peer)).collect();
-    // A voucher takes from the spendable funds only what closing its reservations would return.
+    // What a row takes from the funds that all rows share.
     let compute_cost = |recipient: &Recipient, fee_cents: u64| {
-        let peer =
-            peers.get(&recipient.key).filter(|it| it.reserved_cents >= recipient.amount_cents);
-        let max_cents = peer.map_or(u64::MAX, |peer| peer.releasable_cents);
-        recipient.amount_cents.saturating_add(fee_cents).min(max_cents)
+        let (amount_cents, peer) = (recipient.amount_cents, peers.get(&recipient.key));
+        let cost_cents = amount_cents.saturating_add(fee_cents);
+        match peer {
+            // A voucher takes only what closing its reservations would return.
+            Some(peer) if peer.reserved_cents >= amount_cents => {
+                cost_cents.min(peer.releasable_cents)
+            }
+            Some(peer) if peer.private_cents >= amount_cents => 0,
+            Some(peer) => cost_cents - peer.private_cents,
+            None => cost_cents,
+        }
     };
     // A payment with a long timeout can be carried to a peer that is out of reach.
     let total_cents = funds.sum_spendable_cents() + funds.get_part_cents(FundsState::OutOfReach);
@@ -93,9 +106,11 @@ pub(super) async fn forecast_payments<'a, C: WalletClient>(
                 .buffer_unordered(options.parallel_count.into())
         });
         let (mut fee_cents, mut failures) = (0, Failures::new());
+        let mut unquoted = HashSet::<_>::from_iter(due.iter().map(|it| it.key));
         let (mut relayed_quotes, mut unpriced) = (BTreeSet::new(), Vec::new());
         while let Some((recipient, quote)) = quotes.next().await {
             let quote = quote.map_err(BatchError::Call)?;
+            unquoted.remove(&recipient.key);
             fee_cents += compute_cost(recipient, quote.fee_cents) - compute_cost(recipient, 0);
             if !peers.contains_key(&recipient.key) {
                 if quote.failure.is_none() {
@@ -113,22 +128,46 @@ pub(super) async fn forecast_payments<'a, C: WalletClient>(
         if due_cents + fee_cents > total_cents {
             return Err(refuse(&format!("{} in fees", format_amount(fee_cents))));
         }
-        Ok(failures)
+        let doubts = take_timeouts(options, &mut failures, unquoted);
+        Ok(Forecast { failures, doubts, ..Forecast::default() })
     };
-    let failures = quote_payments(&HashSet::new()).await?;
+    let Forecast { failures, mut doubts, .. } = quote_payments(&HashSet::new()).await?;
     if (1..due.len().min(MAX_FAILURE_COUNT)).contains(&failures.len())
         && failures.values().all(|it| it.reason == FailureReason::NoLiquidity.as_str())
         && let priority_keys = HashSet::from_iter(failures.keys().copied())
-        && quote_payments(&priority_keys).await.is_ok_and(|it| it.is_empty())
+        && quote_payments(&priority_keys).await.is_ok_and(|it| {
+            it.failures.is_empty() && it.doubts.keys().all(|key| doubts.contains_key(key))
+        })
     {
         // Only a batch that needs quotes finds this order again when it is paid.
         if needs_quotes {
-            return Ok(Forecast { priority_keys, ..Forecast::default() });
+            return Ok(Forecast { priority_keys, doubts, ..Forecast::default() });
         }
-        let doubts = priority_keys.into_iter().map(|key| (key, ORDER_DOUBT.to_owned())).collect();
+        doubts.extend(priority_keys.into_iter().map(|key| (key, ORDER_DOUBT.to_owned())));
         return Ok(Forecast { doubts, ..Forecast::default() });
     }
-    Ok(Forecast { failures, ..Forecast::default() })
+    Ok(Forecast { failures, doubts, ..Forecast::default() })
+}
+
+/// Removes the timeouts from the `failures` of a dry run whose payments would wait longer than their quotes have.
+/// Returns them as doubts, with the `unquoted` rows if the timeouts have ended the dry run.
+fn take_timeouts(
+    options: &BatchOptions,
+    failures: &mut Failures,
+    unquoted: HashSet<NodeKey>,
+) -> HashMap<NodeKey, String> {
+    if !options.is_dry_run || options.timeout <= MAX_INTERACTIVE_TIMEOUT {
+        return HashMap::new();
+    }
+    let timeouts = failures.extract_if(|_, it| it.reason == FailureReason::Timeout.as_str());
+    let mut doubts = HashMap::from_iter(timeouts.map(|(key, failure)| {
+        (key, format!("that depends on an answer within the timeout. {}", failure.message))
+    }));
+    if !doubts.is_empty() {
+        let cause = format!("it was not quoted, since {MAX_FAILURE_COUNT} other quotes had failed");
+        doubts.extend(unquoted.into_iter().map(|key| (key, cause.clone())));
+    }
+    doubts
 }
 
 /// Whether the forecast pays `recipient` from a reservation that another payment may close.

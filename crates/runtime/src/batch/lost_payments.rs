@@ -60,24 +60,27 @@ async fn is_new_payment<C: WalletClient>(
 }
 
 /// Asks the recipients for their records, until `repeats` has proof that every predecessor has started.
+/// Returns whether a dry run has left recipients unasked.
 pub async fn find_lost_predecessors<C: WalletClient>(
     &Batch { client, options, recipients, .. }: &Batch<'_, C>,
     repeats: &mut Repeats,
-) {
+) -> bool {
     let mut answers = stream::iter(recipients)
         .map(async |it| (it.key, client.list_payee_records(it.key, options.timeout).await))
         .buffer_unordered(options.parallel_count.into());
     // A run waits for each absent recipient anyway, so only a dry run gives up.
-    let mut failure_count = 0;
+    let (mut failure_count, mut answer_count) = (0, 0);
     while (!options.is_dry_run || failure_count < MAX_FAILURE_COUNT)
         && repeats.find_unknown_predecessor(&options.after).is_some()
         && let Some((payee, answer)) = answers.next().await
     {
+        answer_count += 1;
         match answer {
             Ok(records) => repeats.add_listed_predecessors(payee, &records, &options.after),
             Err(_) => failure_count += 1,
         }
     }
+    options.is_dry_run && answer_count < recipients.len()
 }
 
 /// Asks each of `recipients` for the payments that the wallet may have lost, as their rows will.

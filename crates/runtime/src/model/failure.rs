@@ -141,6 +141,9 @@ fn explain_reason(reason: FailureReason, amount: Amount) -> Explanation {
         FailureReason::NoLink => (payer, Text::NoLink, Text::CheckRadio),
         FailureReason::NoRoute => (None, Text::NoRoute, Text::AskForChannel),
         FailureReason::NoLiquidity => (None, Text::NoLiquidity, Text::PayLessOrLater),
+        FailureReason::TooManyParts { part_count } => {
+            (None, Text::TooManyParts { part_count: part_count.into() }, Text::PayInSeveralPayments)
+        }
         FailureReason::Timeout => (None, Text::Timeout, Text::CheckPayeeDevice),
         FailureReason::Refused => (payee, Text::Refused, Text::AskForInvoice),
         FailureReason::InvalidInvoice => (payee, Text::InvalidInvoice, Text::AskForInvoice),
@@ -257,7 +260,7 @@ fn explain_failed_hop(
         ),
         (ReleaseCause::DeadlineTooFar, _) => (
             sender,
-            format!("The date on {from} differs from this device's by more than two weeks."),
+            format!("The date on {from} differs too much from this device's."),
             Text::Clock,
             Text::CheckClocks,
         ),

@@ -30,7 +30,7 @@ pub struct Balance {
     /// Whether the other end of a reservation has not shown its total since the node started.
     pub has_unconfirmed_reservation: bool,
     /// The most that one payment along routes can deliver now: over the channels whose peers are in
-    /// reach, with `releasable_cents` and the hubs in reach, after those peers' fees. Further relays may charge more.
+    /// reach and can forward, with `releasable_cents` and the hubs in reach, after those peers' fees. Further relays may charge more.
     pub payable_cents: u64,
     /// The part of `payable_cents` that goes through hubs, and so pays only the nodes that those reach.
     #[serde(default)]
@@ -65,6 +65,10 @@ pub struct Balance {
     pub max_sendable_cents: u64,
     /// The most that one payment can bring now, over the channels whose peers are in reach.
     pub max_receivable_cents: u64,
+    /// The most that one peer can add to `max_receivable_cents` over its private channel, in reach or not.
+    #[serde(default)]
+    #[cfg_attr(feature = "uniffi", uniffi(default = 0))]
+    pub max_private_receivable_cents: u64,
     /// The ledger account's balance at `account_time`, as the ledger signed it.
     pub account_cents: u64,
     /// The ledger's time at the last ledger sync. Null if the wallet has never read its account.
@@ -124,6 +128,7 @@ impl From<&api::Funds> for Balance {
             suspended_by_restart_cents: funds.reserved.suspended.0,
             max_sendable_cents: funds.max_sendable.0,
             max_receivable_cents: funds.max_receivable.0,
+            max_private_receivable_cents: funds.max_private_receivable.0,
             account_cents: holdings.account.0,
             account_time: holdings.account_time.map(|time| time.0),
             later_payout_cents: holdings.later_payouts.0,
@@ -234,6 +239,14 @@ pub struct Peer {
     /// What this wallet can send through this peer as its hub, with the fees.
     #[serde(default)]
     pub hub_cents: u64,
+    /// The part of `balance_cents` that pays only this peer, in reach or not: that of an open private channel.
+    #[serde(default)]
+    #[cfg_attr(feature = "uniffi", uniffi(default = 0))]
+    pub private_cents: u64,
+    /// The most that one payment to this peer can deliver now without routes: from its channel, or from reservations.
+    #[serde(default)]
+    #[cfg_attr(feature = "uniffi", uniffi(default = 0))]
+    pub payable_cents: u64,
     /// The part of the wallet's `releasable_cents` that is reserved at this peer.
     pub releasable_cents: u64,
     /// Whether the reservations pay now: the peer is in reach, and is not waiting for its own
@@ -263,6 +276,8 @@ impl Peer {
             balance_cents: peer.balance.0,
             reserved_cents: peer.reserved.0,
             hub_cents: peer.hub_balance.0,
+            private_cents: if peer.is_private { peer.direct_limit.0 } else { 0 },
+            payable_cents: peer.compute_payable().0,
             releasable_cents: peer.releasable.0,
             takes_vouchers: peer.is_in_reach && !peer.is_suspended,
         }
@@ -357,15 +372,20 @@ impl Funds {
 
     /// The most that one payment to `payee` can deliver now, from reservations or along routes.
     pub fn find_payable_cents(&self, payee: NodeKey) -> u64 {
-        let peer = self.peers.iter().find(|peer| peer.key == payee && peer.is_in_reach);
-        // A channel peer takes no fee of a payment to itself.
-        let direct_cents = peer.map_or(0, |peer| {
-            let parts =
-                [FundsState::Available, FundsState::Private].map(|it| self.get_part_cents(it));
-            let balance_cents = peer.balance_cents.min(parts[0].saturating_add(parts[1]));
-            balance_cents.max(if peer.takes_vouchers { peer.reserved_cents } else { 0 })
-        });
-        self.balance.payable_cents.max(direct_cents)
+        let peer = self.peers.iter().find(|peer| peer.key == payee);
+        self.balance.payable_cents.max(peer.map_or(0, |peer| peer.payable_cents))
+    }
+
+    /// Returns the remedy for a shortage of `missing_cents`, if the wallet's reservations or its account cover that.
+    fn find_own_remedy(&self, missing_cents: u64) -> Option<Text> {
+        let Balance { reserved_cents, account_cents, proposed_cents, .. } = self.balance;
+        let spendable_cents =
+            self.sum_spendable_cents() - self.get_part_cents(FundsState::Available);
+        if reserved_cents.saturating_sub(spendable_cents) >= missing_cents {
+            return Some(Text::PayLessOrCloseReservation);
+        }
+        (account_cents.saturating_sub(proposed_cents) >= missing_cents)
+            .then_some(Text::PayLessOrAddMoney)
     }
 
     /// Returns a sentence on each part of the money that routes cannot spend now, to append to a
@@ -411,7 +431,19 @@ impl Funds {
         amount_cents: u64,
     ) {
         let (payable_cents, held) = (self.find_payable_cents(payee), self.describe_held_funds());
-        if payable_cents >= amount_cents || held.is_empty() {
+        if payable_cents >= amount_cents {
+            return;
+        }
+        if failure.next_step == Text::PayLessOrReceive.into()
+            && let Some(remedy) = self.find_own_remedy(amount_cents - payable_cents)
+        {
+            failure.cause = Message::from(match payable_cents {
+                0 => Text::NothingPayable,
+                _ => Text::PayableLimit { payable_cents },
+            });
+            failure.set_next_step(remedy);
+        }
+        if held.is_empty() {
             return;
         }
         let peer = self.peers.iter().find(|peer| peer.key == payee && peer.is_in_reach);

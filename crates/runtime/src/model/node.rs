@@ -173,6 +173,8 @@ impl Info {
         let capacities = [
             balance.max_sendable_cents,
             balance.max_receivable_cents,
+            balance.max_private_receivable_cents,
+            info.funds.peers.iter().map(|peer| peer.direct_limit.0).max().unwrap_or(0),
             balance.reserved_cents,
             balance.reserved_by_payers_cents,
         ];
@@ -182,7 +184,7 @@ impl Info {
             // The other two warnings say as much.
             let is_new = counters.link_count > 0 && info.funds.voucher_waits.is_empty();
             warnings.extend(is_new.then_some(warning));
-        } else if capacities == [0; 4] {
+        } else if capacities == [0; 6] {
             warnings.push(Text::NoUsableChannel);
         }
         let coded_warnings = Vec::from_iter(warnings.into_iter().map(Message::from));

@@ -5,7 +5,6 @@
 mod gateways;
 mod hubs;
 mod invoices;
-mod quotes;
 mod reservations;
 mod transport;
 

@@ -26,6 +26,7 @@ mod refills;
 mod request_lifecycle;
 mod retransmission;
 mod sleep;
+mod spendable_money;
 mod split_retries;
 mod town;
 mod uplink;

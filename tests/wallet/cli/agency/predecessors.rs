@@ -11,6 +11,7 @@ use crate::api::http::send_request;
 use crate::cli::outcomes::wipe_store;
 use crate::support::network::{DEPOSIT_CENTS, PAYMENT_ID, get_text};
 use crate::support::process::Process;
+use crate::support::process::assert_contains;
 
 impl Agency {
     /// Wipes the store once its channels hold no receipt of a payment to an address.
@@ -119,12 +120,12 @@ fn create_lost_predecessor_behind_absent_recipients() -> Agency {
 
 #[test]
 #[ignore = "slow"]
-#[should_panic(expected = "names no batch or payment")]
 fn dry_run_does_not_reject_a_lost_predecessor_behind_absent_recipients() {
     let agency = create_lost_predecessor_behind_absent_recipients();
     let run = agency
         .run("Week 2", &["--after=Week 1", "--force", "--timeout=5", "--parallel=10", "--dry-run"]);
     assert_ne!(run.code, Some(1), "{}", run.stderr);
+    assert_contains(&run.stderr, "needs a recipient that lists a payment of --after");
 }
 
 #[test]

@@ -9,13 +9,9 @@ use crate::channel::{
     Channel, LockClass, LockHints, QueuedLock, Resolution, exceeds_share, has_slot,
 };
 use crate::engine::{Context, LockOffer};
-use crate::limits::MAX_QUEUED_LOCK_COUNT;
+use crate::limits::{MAX_QUEUED_LOCK_COUNT, MIN_LIMITED_RANK};
 use crate::lock::{AttemptId, ChannelId, Lock, LockReference, ReleaseCause};
 use crate::route::RoutedLock;
-
-/// A lock of a lower rank is not held to the share of the funds that its incoming channel gets,
-/// which other payers' locks may have used.
-const MIN_LIMITED_RANK: u8 = 4;
 
 impl ChannelSet {
     /// Queues `lock` for the next list on channel `id`. It stays unsigned until

@@ -81,7 +81,16 @@ impl Payer {
             return;
         }
         let (deadline, attempt_count) = (active.deadline, active.attempts.len());
-        let (terms, secret) = self.draw_attempt(scope, id, part);
+        let (mut terms, secret) = self.draw_attempt(scope, id, part);
+        if self.iter_parts(id).next().is_none() || part.is_none() {
+            // A hub refuses a date after the expiry (H4). The parts share one date, on any hub channel.
+            let hubs = scope.channels.iter_funded_hub_channels().filter_map(HubChannelView::new);
+            let expiries = hubs
+                .filter(|hub| part.is_some() || Some(hub.reservation) == hub_reservation)
+                .filter(|hub| hub.is_spendable(&scope.services.clock, scope.now))
+                .map(|hub| hub.expiry);
+            terms.deadline = expiries.fold(terms.deadline, Ord::min);
+        }
         let nodes: Vec<Address> = route.iter().map(|hop| hop.key.to_address()).collect();
         let mut path = Path {
             part_count: 1,
@@ -335,6 +344,12 @@ pub(super) fn report_failed_attempt(
     hop_index: usize,
     cause: ReleaseCause,
 ) {
+    // The hub channel has expired while the lock was on its way, so no clock is at fault.
+    let has_expired = (hop_index, cause) == (1, ReleaseCause::DeadlineTooFar)
+        && attempt.path.hub_reservation.is_some()
+        && attempt.terms.deadline <= scope.services.clock.get_time(scope.now);
+    let (hop_index, cause) =
+        if has_expired { (0, ReleaseCause::UnknownPeer) } else { (hop_index, cause) };
     let salted_id = attempt.to_salted_id();
     let Attempt { terms, path: Path { nodes: route, .. }, part, .. } = attempt;
     let id = terms.payment_id;

@@ -52,6 +52,8 @@ define_texts! {
         "The channel that could carry this payment holds only {balance_cents}.",
     PayeeFull { amount_cents: u64 } => "The payee cannot receive {amount_cents}.",
     RelayFunds { amount_cents: u64 } => "A channel on the way holds too little for {amount_cents}.",
+    TooManyParts { part_count: u64 } =>
+        "This payment can take only {part_count} routes at once, and those hold too little.",
     PayeeSilent => "The payee's device did not answer.",
     RelaySilent { relay_address: Address } =>
         "A device on the way, {relay_address}, did not answer.",
@@ -90,6 +92,10 @@ define_texts! {
     PayWithNewId =>
         "Pay again. If you choose the id, take a new one and add --first (API: is_first).",
     PayLessOrReceive => "Pay a smaller amount, or receive money first.",
+    PayLessOrAddMoney =>
+        "Pay a smaller amount, or add money from your account at the ledger to a channel.",
+    PayLessOrCloseReservation => "Pay a smaller amount, or close a reservation first.",
+    PayInSeveralPayments => "Pay the amount in several smaller payments.",
     PayeeMustMakeRoom =>
         "The payee must spend money, or ask a channel peer for a refill. A smaller amount may \
          fit.",
