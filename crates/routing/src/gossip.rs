@@ -18,6 +18,10 @@ use crate::{PathEstimate, Radio};
 /// How long changes accumulate before they are pushed.
 const KIOSK_PUSH_DELAY: Duration = Duration::from_millis(700);
 const PHONE_PUSH_DELAY: Duration = Duration::from_secs(2);
+/// An imported report waits for this share of its age, up to the limit. Full tables drop old reports
+/// and take them again from a peer without end, and each time the report counts as a change.
+const AGE_PER_PUSH_DELAY: u32 = 4;
+const MAX_PUSH_DELAY: Duration = Duration::from_secs(600);
 /// The shortest time between two pushes to one phone, whose many copies dominate the total.
 const PHONE_PUSH_INTERVAL: Duration = Duration::from_secs(8);
 const MIN_PULL_INTERVAL: Duration = Duration::from_secs(4);
@@ -86,9 +90,14 @@ impl Gossip {
     }
 
     fn schedule_push(&mut self, shared: &Shared, now: Instant) {
+        self.schedule_push_after(shared, now, Duration::ZERO);
+    }
+
+    /// Schedules a push after `delay` or the usual delay, whichever is longer, unless one is due earlier.
+    fn schedule_push_after(&mut self, shared: &Shared, now: Instant, delay: Duration) {
         let is_kiosk = shared.config.kind == NodeKind::Kiosk;
-        self.push_at
-            .get_or_insert(now + if is_kiosk { KIOSK_PUSH_DELAY } else { PHONE_PUSH_DELAY });
+        let push_at = now + delay.max(if is_kiosk { KIOSK_PUSH_DELAY } else { PHONE_PUSH_DELAY });
+        self.push_at = Some(self.push_at.map_or(push_at, |earlier| earlier.min(push_at)));
     }
 
     pub fn handle_timeout(&mut self, shared: &mut Shared, now: Instant, radio: &dyn Radio) {
@@ -194,8 +203,8 @@ impl Gossip {
         let Some(cursor) = self.peers.get_mut(&source) else { return false };
         (cursor.exchanged_at, cursor.has_answered) = (Some(tick), true);
         let previous_count = shared.table.get_foreign_edge_count();
-        if shared.table.import_edges(source, graph, tick) {
-            self.schedule_push(shared, now);
+        if let Some(age) = shared.table.import_edges(source, graph, tick) {
+            self.schedule_push_after(shared, now, MAX_PUSH_DELAY.min(age / AGE_PER_PUSH_DELAY));
         }
         if shared.table.get_foreign_edge_count() > previous_count && !shared.table.is_sufficient() {
             self.pull_interval = MIN_PULL_INTERVAL.max(self.pull_interval / 2);

@@ -21,9 +21,9 @@ const KIOSK_ROUND_INTERVAL: Duration = Duration::from_secs(12);
 /// The same where most phones sleep. Few of them relay, so most of what a round brings are renewals.
 const SLEEP_KIOSK_ROUND_INTERVAL: Duration = Duration::from_secs(40);
 /// Balances change only with payments, so a kiosk's interval is at least this share of the time since
-/// the last one that it saw, up to the limit. Reports of phones must still spread within their lifetime.
+/// the last one that it saw, up to the limit. At that interval, reports of phones expire before they spread.
 const IDLE_TIME_PER_ROUND_INTERVAL: u32 = 4;
-const MAX_KIOSK_ROUND_INTERVAL: Duration = Duration::from_secs(120);
+const MAX_KIOSK_ROUND_INTERVAL: Duration = Duration::from_secs(900);
 /// The interval at which a phone checks whether it has settled.
 const PHONE_ROUND_INTERVAL: Duration = Duration::from_secs(30);
 /// The interval at which a phone pulls the backbone while most hubs are live, and while they are
@@ -144,10 +144,14 @@ impl Neighbors {
                 shared.send_message(kiosk, &Message::Report(shared.encode_graph(&report, now)));
             }
         }
-        let is_live = is_mostly_live(shared.table.get_graph(), radio);
-        let interval = PHONE_PULL_INTERVALS[usize::from(!is_live)];
         // A table that was pulled before the backbone had formed is pulled again soon.
-        let interval = interval.min(Tick::default().get_age(tick) / 2);
+        let intervals = PHONE_PULL_INTERVALS.map(|it| it.min(Tick::default().get_age(tick) / 2));
+        // Most rounds end here, without an estimate of the paths to the hubs.
+        if self.pulled_at.is_some_and(|at| at.get_age(tick) < intervals[0].min(intervals[1])) {
+            return;
+        }
+        let is_live = is_mostly_live(shared.table.get_graph(), radio);
+        let interval = intervals[usize::from(!is_live)];
         // A reply that has expired in a queue would do so again, so a mere refresh is not repeated.
         let is_refresh = is_live && shared.table.is_sufficient();
         let requested_at = self.cursors.values().map(|cursor| cursor.requested_at).max();

@@ -250,7 +250,9 @@ impl Router {
                 self.import_report(tick, source, &report.to_graph(tick)?, radio);
             }
             Message::Query(query) if self.query_limit.try_consume(now, QUERY_RATE, 1) => {
-                self.neighbors.record_activity(&self.shared, now);
+                if query.is_interactive {
+                    self.neighbors.record_activity(&self.shared, now);
+                }
                 answer_query(&mut self.shared, now, source, &query, radio)?;
             }
             Message::Answer { token, graph, is_congested } => {

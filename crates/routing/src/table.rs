@@ -263,14 +263,20 @@ impl Table {
         graph.filter_edges(|_, edge| edge.find_side(root).is_none())
     }
 
-    /// Merges another node's edges and drops what exceeds the limit. Returns whether the table
-    /// gained or changed an edge.
-    pub fn import_edges(&mut self, source: Address, offered: &Graph, now: Tick) -> bool {
+    /// Merges another node's edges and drops what exceeds the limit. Returns the age of the
+    /// newest report that the table has gained, if any.
+    pub fn import_edges(
+        &mut self,
+        source: Address,
+        offered: &Graph,
+        now: Tick,
+    ) -> Option<Duration> {
         self.graph.merge(&self.remove_own_edges(offered));
         self.graph.copy_vertex(offered, source);
         self.update_census(source, offered);
         self.enforce_limit(now);
-        self.graph.get_edges().iter().any(|edge| edge.changed_at == now)
+        let changed = self.graph.get_edges().iter().filter(|edge| edge.changed_at == now);
+        changed.map(|edge| edge.observed_at.get_age(now)).min()
     }
 
     fn update_census(&mut self, source: Address, offered: &Graph) {

@@ -16,13 +16,10 @@ use crate::wire::control::MAX_EDGE_COUNT;
 pub(crate) const LINK_COST: u8 = 2;
 /// The cost of an adjacency that has lost packets. Other kiosks then route around it, and phones bridge it.
 pub(super) const AVOIDED_COST: u8 = 40;
-/// An adjacency that is down stays in the kiosk's record for this long. Packets route around a
-/// short outage by themselves, which is cheaper than flooding it.
-const ADVERTISED_OUTAGE: Duration = Duration::from_secs(20);
-/// The same if no other path leads to its kiosk: long enough for phones to bridge the cut.
-const ADVERTISED_CUT: Duration = Duration::from_secs(1);
-/// It keeps its flooding state for this long, so that a flapping link needs no new summary.
-const REMEMBERED_OUTAGE: Duration = Duration::from_secs(180);
+/// An outage of this length is probably one of the adjacent kiosk, and not of the link.
+pub(super) const LONG_OUTAGE: Duration = Duration::from_secs(300);
+/// An adjacency that is down keeps its flooding state for this long, so that a flapping link needs no new summary.
+const REMEMBERED_OUTAGE: Duration = LONG_OUTAGE;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct PendingRecord {
@@ -41,6 +38,8 @@ pub(crate) struct Adjacency {
     pub cost: u8,
     /// When the adjacency last went down.
     down_since: Instant,
+    /// Whether the adjacency has returned from an outage.
+    has_returned: bool,
     /// The kiosks whose records the other end may lack.
     pub pending_records: BTreeMap<KioskId, PendingRecord>,
     /// Limits the summaries from the other end, each of which may ask for the whole map.
@@ -60,10 +59,13 @@ impl Adjacency {
         self.cost >= MIN_BRIDGE_COST
     }
 
-    /// When the adjacency leaves the kiosk's record, unless it recovers. `is_cut` says that no other
-    /// path leads to its kiosk.
-    pub fn get_withdrawal_time(&self, is_cut: bool) -> Option<Instant> {
-        let outage = if is_cut { ADVERTISED_CUT } else { ADVERTISED_OUTAGE };
+    /// Whether this is a link that has returned from an outage, and so will probably do so again.
+    pub fn is_intermittent(&self) -> bool {
+        self.has_returned && !self.is_bridge()
+    }
+
+    /// When the adjacency will have been down for `outage`, unless it is up.
+    pub fn get_withdrawal_time(&self, outage: Duration) -> Option<Instant> {
         self.link.is_none().then_some(self.down_since + outage)
     }
 }
@@ -91,6 +93,12 @@ impl Adjacencies {
         edges
     }
 
+    /// When the adjacency with `kiosk`, which is down, has been so for [`LONG_OUTAGE`].
+    pub fn get_long_outage_time(&self, kiosk: KioskId) -> Instant {
+        let adjacency = self.entries.iter().find(|adjacency| adjacency.kiosk == kiosk);
+        adjacency.and_then(|it| it.get_withdrawal_time(LONG_OUTAGE)).unwrap_or_default()
+    }
+
     pub fn find_live(&self, kiosk: ShortId) -> Option<&Adjacency> {
         self.iter_live().find(|adjacency| ShortId::from(adjacency.kiosk) == kiosk)
     }
@@ -110,6 +118,7 @@ impl Adjacencies {
             link: None,
             cost: u8::MAX,
             down_since: now,
+            has_returned: false,
             pending_records: BTreeMap::new(),
             summary_bucket: TokenBucket::default(),
             distant_bucket: TokenBucket::default(),
@@ -172,12 +181,12 @@ impl Adjacencies {
                 cost
             };
             if let Some(adjacency) = self.get_or_insert(now, kiosk) {
+                let has_returned =
+                    adjacency.link.is_none() && now - adjacency.down_since >= MAX_HOLD_TIME / 2;
+                adjacency.has_returned |= has_returned;
                 // Records that were sent into the failing link wait only briefly for a route, and
                 // across a cut no other adjacency has flooded them.
-                if adjacency.link.is_none()
-                    && now - adjacency.down_since >= MAX_HOLD_TIME / 2
-                    && !was_reachable(kiosk)
-                {
+                if has_returned && !was_reachable(kiosk) {
                     adjacency.summary_at = now;
                 }
                 has_changed |= adjacency.link.replace(link) != Some(link) || adjacency.cost != cost;

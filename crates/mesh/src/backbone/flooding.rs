@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshpay_base::{Instant, Rate};
 
 use super::Backbone;
-use super::adjacency::{AVOIDED_COST, Adjacency, LINK_COST, PendingRecord};
+use super::adjacency::{AVOIDED_COST, Adjacency, LINK_COST, LONG_OUTAGE, PendingRecord};
 use super::origin::{Origin, is_record_newer};
 use crate::Priority;
 use crate::id::{KioskId, is_sequence_newer};
@@ -23,6 +23,14 @@ const URGENT_RECORD_RATE: Rate =
 const MIN_MINOR_INTERVAL_COUNT: u32 = 15;
 /// In a large town it waits for one interval per this many kiosks, since it matters to few of them.
 const KIOSKS_PER_MINOR_INTERVAL: u32 = 5;
+/// An adjacency that is down stays in the kiosk's record for at least this long. Packets route around a
+/// short outage by themselves, which is cheaper than flooding it.
+const ADVERTISED_OUTAGE: Duration = Duration::from_secs(20);
+/// The same if no other path leads to its kiosk: long enough for phones to bridge the cut.
+const ADVERTISED_CUT: Duration = Duration::from_secs(1);
+/// In a large town an intermittent link stays for two record intervals, up to this limit. Its return could not be
+/// flooded earlier, so the map would lack a working edge for longer than it held a failed one.
+const MAX_ADVERTISED_OUTAGE: Duration = Duration::from_secs(120);
 /// A new edge is urgent if it saves more than this cost.
 const URGENT_SAVING: u16 = 30;
 const URGENT_FLUSH_DELAY: Duration = Duration::from_millis(40);
@@ -327,11 +335,30 @@ impl Backbone {
         (RECORD_INTERVAL_PER_KIOSK * self.get_kiosk_count() as u32).max(MIN_RECORD_INTERVAL)
     }
 
+    /// How long `adjacency` stays in this kiosk's record after it has gone down.
+    fn get_advertised_outage(&self, now: Instant, adjacency: &Adjacency) -> Duration {
+        let is_cut = self.get_distance(adjacency.kiosk).is_none();
+        if self.is_outage_deferred(now, adjacency) {
+            LONG_OUTAGE
+        } else if is_cut {
+            ADVERTISED_CUT
+        } else if !adjacency.is_intermittent() {
+            ADVERTISED_OUTAGE
+        } else {
+            (2 * self.get_record_interval()).clamp(ADVERTISED_OUTAGE, MAX_ADVERTISED_OUTAGE)
+        }
+    }
+
+    /// Whether an outage of `adjacency` is reported to no kiosk before [`LONG_OUTAGE`].
+    pub(super) fn is_outage_deferred(&self, now: Instant, adjacency: &Adjacency) -> bool {
+        self.is_idle(now) && adjacency.is_intermittent()
+    }
+
     /// Originates a record if the adjacencies differ from the last one and its rate limit allows.
     pub(super) fn originate_record(&mut self, now: Instant) {
         let advertised: Vec<_> = self.map.iter_own_edges().collect();
         let get_withdrawal_time = |adjacency: &Adjacency| {
-            let at = adjacency.get_withdrawal_time(self.get_distance(adjacency.kiosk).is_none());
+            let at = adjacency.get_withdrawal_time(self.get_advertised_outage(now, adjacency));
             at.filter(|at| *at > now && has_edge(&advertised, adjacency.kiosk))
         };
         let edges = self.adjacencies.select_edges(|entry| get_withdrawal_time(entry).is_some());
@@ -353,8 +380,11 @@ impl Backbone {
             && self.is_minor_change(&advertised, &edges, LINK_COST.into())
         {
             let interval_count = self.get_kiosk_count() as u32 / KIOSKS_PER_MINOR_INTERVAL;
-            self.next_record_at
-                + self.get_record_interval() * interval_count.max(MIN_MINOR_INTERVAL_COUNT)
+            let delay = self.get_record_interval() * interval_count.max(MIN_MINOR_INTERVAL_COUNT);
+            // Each neighbor of a kiosk that is off has a short detour to it, through another neighbor.
+            let removed = advertised.iter().filter(|old| !has_edge(&edges, old.0));
+            let due_times = removed.map(|old| self.adjacencies.get_long_outage_time(old.0));
+            due_times.fold(self.next_record_at + delay, Instant::min)
         } else {
             self.next_record_at
         };

@@ -42,6 +42,8 @@ const URGENT_RECOMPUTATION_DELAY_PER_KIOSK: Duration = Duration::from_millis(1);
 const BATCH_RECOMPUTATION_DELAY: Duration = Duration::from_secs(10);
 /// How long an unreachable kiosk stays in the map, unless the map is nearly full.
 const UNREACHABLE_RETENTION: Duration = Duration::from_secs(3600);
+/// A kiosk is *idle* once this long has passed since its boot and since the last packet of a counter payment.
+const ACTIVE_TIME: Duration = Duration::from_secs(900);
 
 #[derive(Debug)]
 pub(crate) struct Backbone {
@@ -61,6 +63,8 @@ pub(crate) struct Backbone {
     /// At least the reachable kiosks, and at most a quarter more. Every change reaches all phones.
     advertised_kiosk_count: u16,
     settled_at: Option<Instant>,
+    /// Until when this kiosk is not idle.
+    active_until: Instant,
     sequence: u16,
     /// Whether other kiosks hold a record of this one that it did not originate in this boot.
     is_record_overridden: bool,
@@ -90,6 +94,7 @@ impl Backbone {
             component: SETTLING_COMPONENT,
             advertised_kiosk_count: 1,
             settled_at: None,
+            active_until: now + ACTIVE_TIME,
             sequence: 0,
             is_record_overridden: false,
             next_record_at: now,
@@ -128,6 +133,18 @@ impl Backbone {
 
     pub fn is_settled(&self, now: Instant) -> bool {
         self.settled_at.is_some_and(|at| at <= now)
+    }
+
+    fn is_idle(&self, now: Instant) -> bool {
+        now >= self.active_until
+    }
+
+    /// Records a packet of a counter payment. A kiosk that was idle reports its outages now.
+    pub fn record_activity(&mut self, now: Instant) {
+        if self.is_idle(now) {
+            self.schedule_recomputation(now + ADJACENCY_RECOMPUTATION_DELAY);
+        }
+        self.active_until = now + ACTIVE_TIME;
     }
 
     /// Whether this kiosk reaches at most half of the known kiosks without phones. Of the two sides of

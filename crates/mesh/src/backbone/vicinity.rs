@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use meshpay_base::{Instant, Rate};
 
-use super::adjacency::{Adjacency, LINK_COST};
+use super::adjacency::{Adjacency, LINK_COST, LONG_OUTAGE};
 use super::flooding::has_edge;
 use super::{Backbone, Outgoing, URGENT_RECOMPUTATION_DELAY_PER_KIOSK};
 use crate::Priority;
@@ -74,8 +74,13 @@ impl Backbone {
                     .get_distance(adjacency.kiosk)
                     .is_some_and(|cost| cost <= MAX_UNREPORTED_DETOUR_COST)
         };
+        let is_deferred = |adjacency: &Adjacency| {
+            self.is_outage_deferred(now, adjacency)
+                && adjacency.get_withdrawal_time(LONG_OUTAGE) > Some(now)
+        };
         let edges = self.adjacencies.select_edges(|adjacency| {
-            has_edge(&advertised, adjacency.kiosk) && has_short_detour(adjacency)
+            has_edge(&advertised, adjacency.kiosk)
+                && (is_deferred(adjacency) || has_short_detour(adjacency))
         });
         let is_unchanged = edges.iter().map(|it| it.0).eq(advertised.iter().map(|it| it.0));
         if is_unchanged

@@ -99,6 +99,11 @@ impl Mesh {
         ingress: Option<LinkId>,
         mut packet: Packet,
     ) {
+        if let Role::Kiosk(kiosk) = &mut self.role
+            && (packet.is_urgent || packet.priority == Priority::Lock)
+        {
+            kiosk.backbone.record_activity(now);
+        }
         if let Some(alias) = packet.destination.get_alias() {
             return self.route_to_alias(now, ingress, alias, packet);
         }

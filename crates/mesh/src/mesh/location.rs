@@ -210,9 +210,12 @@ impl Mesh {
                     let destination = Endpoint::new(phone, Some(binding.kiosk));
                     self.send_control(now, destination, Priority::Upkeep, &Control::Located(later));
                 }
-                // A leaf that has rebooted does not know which kiosk keeps its packets.
+                // A leaf that has rebooted does not know which kiosk keeps its packets. The next binding
+                // of the same boot has made the new home tell that kiosk.
                 if let Some(old) = known.filter(|old| {
-                    old.is_leaf && old.kiosk != binding.kiosk && old.sequence < binding.sequence
+                    old.is_leaf
+                        && old.kiosk != binding.kiosk
+                        && old.sequence.saturating_add(1) < binding.sequence
                 }) {
                     let pointer = Control::Moved(binding);
                     self.send_control(now, old.kiosk.into(), Priority::Upkeep, &pointer);

@@ -31,6 +31,10 @@ const FIRST_PING_DELAY_PER_PEER: Duration = Duration::from_millis(200);
 const PING_INTERVAL: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(640);
 /// The first interval if the peer's return will be reported, by its kiosk or by itself.
 const DEPARTED_PING_INTERVAL: Duration = Duration::from_secs(40);
+/// Beyond that, the interval grows by this factor, up to the limit, for a peer whose location this boot has
+/// never learned. Such a ping visits both resolvers, and a phone announces itself when it wakes or boots.
+const UNHEARD_PING_FACTOR: u32 = 8;
+const MAX_UNHEARD_PING_INTERVAL: Duration = Duration::from_secs(2 * 3600);
 /// The notices of one peer that are believed. One more revokes them.
 const NOTICE_RATE: Rate = Rate { token_interval: Duration::from_secs(120), burst_token_count: 3 };
 /// How long after it has sent a message a node believes a report that it found no route.
@@ -196,8 +200,14 @@ impl Presence {
                 if !suspect.is_absent && !suspect.ping_interval.is_zero() {
                     (suspect.is_absent, suspect.ping_interval) = (true, DEPARTED_PING_INTERVAL);
                 }
+                let is_unheard =
+                    context.peers.get(context.now, peer).get_age(context.now).is_none();
                 suspect.ping_interval =
-                    (2 * suspect.ping_interval).clamp(PING_INTERVAL.start, PING_INTERVAL.end);
+                    if is_unheard && suspect.ping_interval > DEPARTED_PING_INTERVAL {
+                        (UNHEARD_PING_FACTOR * suspect.ping_interval).min(MAX_UNHEARD_PING_INTERVAL)
+                    } else {
+                        (2 * suspect.ping_interval).clamp(PING_INTERVAL.start, PING_INTERVAL.end)
+                    };
                 suspect.ping_at = context.now + suspect.ping_interval;
                 context.effects.push(Effect::Ping(peer));
             }

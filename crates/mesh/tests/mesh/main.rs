@@ -1,6 +1,7 @@
 //! The mesh's behaviour, through its public interface, on small scripted networks.
 
 mod aliases;
+mod background;
 mod congestion;
 mod dishonest;
 mod dtn;

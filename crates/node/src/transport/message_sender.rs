@@ -72,7 +72,8 @@ impl MessageSender {
     }
 
     /// A receiver of unanswered carried messages that is due an echo request. The mesh reports the return of a live
-    /// path reliably only for channel peers (`journal/measurements/reservation-bursts.md`).
+    /// path reliably only for channel peers (`journal/measurements/reservation-bursts.md`). Where most phones sleep,
+    /// the receiver probably does too, and its kiosk keeps the messages.
     pub fn poll_echo_receiver(
         &mut self,
         engine: &Engine,
@@ -83,6 +84,7 @@ impl MessageSender {
             // A timer outlives its answer, and that of a carried message by ten minutes.
             if engine.get_peer_key(receiver).is_none()
                 && !mesh.is_partitioned(now)
+                && !mesh.is_sleep_common()
                 && !self.retransmitter.iter_topics(receiver).all(|topic| engine.is_answered(topic))
             {
                 return Some(receiver);

@@ -13,6 +13,9 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(700);
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// A payment with a longer timeout can outlast the sleep of its payee.
 const MIN_DEFERRED_TIMEOUT: Duration = Duration::from_secs(300);
+/// A search's replan interval is at least this share of its age, up to the limit.
+const AGE_PER_REPLAN_INTERVAL: u32 = 32;
+const MAX_REPLAN_INTERVAL: Duration = Duration::from_secs(180);
 
 #[derive(Clone, Copy)]
 pub struct Schedule {
@@ -82,6 +85,18 @@ impl Schedule {
             retry_delay: Duration::from_secs(2),
             query_delay: Duration::from_secs(2),
             idle_timeout: timeout,
+            ..self
+        }
+    }
+
+    /// This schedule for a search that has run for `age`. A payment may wait all night for its payee or for
+    /// funds, and what has not changed for hours seldom changes within seconds.
+    pub fn adapt_to_age(self, age: Duration) -> Self {
+        let interval = (age / AGE_PER_REPLAN_INTERVAL).min(MAX_REPLAN_INTERVAL);
+        Self {
+            replan_interval: self.replan_interval.max(interval),
+            // A hop that fails repeatedly is excluded for 16 times this delay.
+            retry_delay: self.retry_delay.max(interval / 16),
             ..self
         }
     }

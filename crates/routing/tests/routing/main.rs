@@ -1,6 +1,7 @@
 //! Tests of the router through its public interface.
 
 mod attempts;
+mod background;
 mod balance_privacy;
 mod bare_addresses;
 mod congestion;

@@ -130,6 +130,8 @@ pub struct Network {
     pub attempted_idle_searches: BTreeSet<SearchId>,
     pub now: Instant,
     pub gossip_byte_count: usize,
+    /// How often the timer of each router has fired.
+    pub timeout_counts: BTreeMap<usize, usize>,
     pub max_known_channel_count: usize,
     options: RouterOptions,
     events: BTreeMap<(Instant, u64), (usize, Event)>,
@@ -157,6 +159,7 @@ impl Network {
             attempted_idle_searches: BTreeSet::new(),
             now: Instant(0),
             gossip_byte_count: 0,
+            timeout_counts: BTreeMap::new(),
             max_known_channel_count: 0,
             options,
             events: BTreeMap::new(),
@@ -359,6 +362,7 @@ impl Network {
         match event {
             Event::Timeout if self.timers[node] == Some(now) => {
                 self.timers[node] = None;
+                *self.timeout_counts.entry(node).or_default() += 1;
                 router.handle_timeout(now, &radio);
                 assert!(router.get_next_deadline().is_none_or(|deadline| deadline > now));
             }
