@@ -94,7 +94,7 @@ fn wallet_asks_for_the_hubs_of_a_vendor_after_a_slow_purchase() {
         network.advance_time(MINUTE);
     }
     network.set_link(
-        [PAYER, 1],
+        [1, 2],
         LinkOptions { delay: Duration::from_millis(900), ..LinkOptions::default() },
     );
     network.pay_invoice(PAYER, 3, 400);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshpay_base::Address;
+use meshpay_base::{Address, Timestamp};
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{FundingPriority, NodeKey, ReservationView};
 use minicbor::{Decode, Encode};
@@ -36,6 +36,9 @@ const EXISTING_HUB_FACTOR: f32 = 3.0;
 const MAX_HUB_COUNT: usize = 16;
 /// A channel with this many typical amounts needs no reservation beside it.
 const MIN_CHANNEL_STEP_COUNT: u64 = 3;
+
+/// With fewer purchases and no preparation, a wallet knows only the first vendors that it has met.
+pub(super) const MIN_INFORMED_PURCHASE_COUNT: u32 = 8;
 
 /// A node at which the wallet may reserve, and for what.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -129,6 +132,14 @@ impl Payee<'_> {
 }
 
 impl ReservationPolicy {
+    /// Whether the forecast rests on a few adverts and purchases in a partition. It then overrates each
+    /// vendor and the reach of each hub, and a carried lock corrects that only slowly.
+    pub(super) fn is_forecast_uncertain(&self, time: Timestamp) -> bool {
+        self.coverage == Coverage::Partitioned
+            && !self.record.is_prepared(time)
+            && self.record.history.count_all_purchases() < MIN_INFORMED_PURCHASE_COUNT
+    }
+
     /// Lists the nodes at which a reservation may pay purchases.
     pub(super) fn forecast_purchases(&self, funds: &Funds) -> Vec<Candidate> {
         let history = &self.record.history;
@@ -235,10 +246,12 @@ impl ReservationPolicy {
         keys.extend(
             funds.reservations.iter().filter(|view| view.is_routable).map(|view| view.peer),
         );
+        let is_uncertain = self.is_forecast_uncertain(funds.time);
         let get_preference = |key: NodeKey| match key {
             _ if key == self.own_key => None,
             _ if has_channel(key) => Some(f32::MAX),
             _ if has_reservation(key) => Some(EXISTING_HUB_FACTOR),
+            _ if is_uncertain => None,
             _ => self.may_reserve(funds.time, to_candidate_key(key)).then_some(1.0),
         };
         let (mut keys, mut preferences): (Vec<NodeKey>, Vec<f32>) =

@@ -129,9 +129,20 @@ impl PurchaseHistory {
         self.payees.get(&address).map_or(0, |payee| payee.amount.weight as u32)
     }
 
+    /// Returns the number of purchases at all payees, up to [`MEAN_WINDOW_COUNT`].
+    pub fn count_all_purchases(&self) -> u32 {
+        self.purchase_amount.weight as u32
+    }
+
     /// Returns the purchases at `address`, weighted by their age.
     pub fn get_visit_weight(&self, time: Timestamp, address: Address) -> f32 {
         self.payees.get(&address).map_or(0.0, |payee| payee.get_visit_weight(time))
+    }
+
+    /// Returns the purchases that this wallet has paid at `address`, weighted by their age.
+    pub fn get_recent_weight(&self, time: Timestamp, address: Address) -> f32 {
+        let payee = self.payees.get(&address);
+        payee.map_or(0.0, |payee| payee.recent_purchases.get_weight(time, RECENT_HALF_LIFE))
     }
 
     pub fn sum_visit_weights(&self, time: Timestamp) -> f32 {

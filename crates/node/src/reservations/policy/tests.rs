@@ -1,5 +1,7 @@
 //! The policy's decisions, on a wallet whose reservations open and close at once.
 
+mod radio;
+
 use meshpay_base::Address;
 use meshpay_protocol::Identity;
 use meshpay_protocol::codec::{decode_stored, encode_stored};
@@ -332,7 +334,7 @@ fn preparation_follows_the_vendors_that_are_listed_later() {
 #[test]
 fn one_hub_serves_a_market_and_a_second_one_is_kept_for_its_failure() {
     let plan_market = |reach_percent, use_hubs| {
-        let mut wallet = Wallet::new(50_000, Coverage::Partitioned);
+        let mut wallet = Wallet::new_informed(50_000, Coverage::Partitioned);
         wallet.policy.options.use_hubs = use_hubs;
         let hubs = [(HUB, reach_percent), (SECOND_HUB, reach_percent * 9 / 10)];
         let hubs = hubs.map(|(index, reach)| (index, reach as u8));
@@ -353,7 +355,7 @@ fn one_hub_serves_a_market_and_a_second_one_is_kept_for_its_failure() {
 
 #[test]
 fn hub_that_its_vendors_do_not_reach_loses_its_money_to_them() {
-    let mut wallet = Wallet::new(50_000, Coverage::Partitioned);
+    let mut wallet = Wallet::new_informed(50_000, Coverage::Partitioned);
     wallet.receive_adverts([create_advert(1, 50, &[(HUB, 100)])]);
     let vendor_cents = wallet.sum_held(1);
     assert!(wallet.sum_held(HUB) > vendor_cents);
@@ -363,7 +365,7 @@ fn hub_that_its_vendors_do_not_reach_loses_its_money_to_them() {
 
 #[test]
 fn hub_without_a_route_is_replaced_by_the_next() {
-    let mut wallet = Wallet::new(50_000, Coverage::Partitioned);
+    let mut wallet = Wallet::new_informed(50_000, Coverage::Partitioned);
     wallet.find_failure = |opening| {
         (opening.contact.key == create_contact(HUB).key).then_some(FailureReason::NoRoute)
     };
@@ -389,7 +391,7 @@ fn where_the_kiosks_reach_each_other_two_hubs_serve_the_vendors_of_others() {
 
 #[test]
 fn refusal_for_lack_of_room_is_followed_by_a_smaller_amount_with_a_higher_priority() {
-    let mut wallet = Wallet::new(100_000, Coverage::Partitioned);
+    let mut wallet = Wallet::new_informed(100_000, Coverage::Partitioned);
     wallet.find_failure = |opening| {
         let (sender, receiver) = (meshpay_protocol::Party::Payer, meshpay_protocol::Party::Payee);
         let failure =
@@ -430,7 +432,7 @@ fn reservation_is_refilled_before_it_runs_out_and_spent_ones_are_closed() {
 
 #[test]
 fn budget_holds_half_of_the_money_a_quarter_at_one_node_and_a_quarter_at_strangers() {
-    let mut wallet = Wallet::new(10_000, Coverage::Partitioned);
+    let mut wallet = Wallet::new_informed(10_000, Coverage::Partitioned);
     let lie = |index| Advert {
         typical_amount: Some(Amount::MAX),
         ..create_advert(index, u32::MAX, &[(HUB, 50)])
