@@ -98,6 +98,7 @@ struct ReservationSearch {
     online_deadline: Option<Instant>,
     /// How often it may start again with half the capacity, once no route has room.
     remaining_halving_count: u8,
+    min_capacity: Amount,
     /// If it is automatic and a hop had no room: the fewest hops of such a route, and the latest refusal.
     refusal: Option<(usize, FailureReason)>,
 }
@@ -219,6 +220,7 @@ impl Reservations {
             request,
             lacked_key: false,
             remaining_halving_count: 0,
+            min_capacity: capacity,
             refusal: None,
         };
         self.searches.insert(id, search);
@@ -229,19 +231,20 @@ impl Reservations {
         Ok(view)
     }
 
-    /// Lets the search of `id` continue with a smaller capacity where no route has room.
-    pub fn allow_halving(&mut self, id: ReservationId) {
-        self.searches
-            .entry(id)
-            .and_modify(|search| search.remaining_halving_count = MAX_HALVING_COUNT);
+    /// Lets the search of `id` continue with as little as `min_capacity` where no route has room.
+    pub fn allow_halving(&mut self, id: ReservationId, min_capacity: Amount) {
+        if let Some(search) = self.searches.get_mut(&id) {
+            search.remaining_halving_count = MAX_HALVING_COUNT;
+            search.min_capacity = min_capacity.max(Amount(1));
+        }
     }
 
     /// Starts the search of `id` anew with half the capacity. Returns whether that is allowed.
     fn halve_capacity(&mut self, engine: &Engine, id: ReservationId) -> bool {
         let Some(search) = self.searches.get_mut(&id) else { return false };
-        let capacity = Amount(search.order.capacity.0 / 2);
+        let capacity = Amount(search.order.capacity.0 / 2).max(search.min_capacity);
         if search.remaining_halving_count == 0
-            || capacity == Amount::ZERO
+            || capacity >= search.order.capacity
             || engine.iter_reservations().any(|view| view.id == id)
         {
             return false;
@@ -251,7 +254,8 @@ impl Reservations {
         search.view.capacity = capacity;
         search.request.amount = capacity;
         search.request.max_fee = search.request.max_fee.min(get_fee_limit(capacity, None));
-        search.remaining_lock_count = MAX_CHEAP_LOCK_COUNT;
+        // A halving helps against a relay's share for one funder, which the first lock shows.
+        search.remaining_lock_count = 1;
         search.refusal = None;
         search.online_deadline = search.online_deadline.map(|it| it + ONLINE_HALVING_TIMEOUT);
         self.actions.push_back(ReservationAction::FinishSearch { id, route: None });

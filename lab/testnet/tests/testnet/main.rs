@@ -15,6 +15,7 @@ mod lock_slots;
 mod offline_retries;
 mod policy_safety;
 mod power;
+mod preparation_halving;
 mod private_channels;
 mod queued_requests;
 mod quick_refusals;

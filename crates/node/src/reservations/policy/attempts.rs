@@ -43,6 +43,12 @@ impl Attempts {
         self.0.get(&key).is_none_or(|entry| entry.retry_at <= time || entry.retry_at > latest)
     }
 
+    /// Returns the time from `time` until the next retry becomes due.
+    pub fn find_next_retry(&self, time: Timestamp) -> Option<Duration> {
+        let times = self.0.values().map(|entry| entry.retry_at).filter(|retry_at| *retry_at > time);
+        times.min().map(|retry_at| Duration::from_secs(retry_at.0 - time.0))
+    }
+
     pub fn get_min_priority(
         &self,
         time: Timestamp,
@@ -70,7 +76,15 @@ impl Attempts {
         entry.retry_at = entry.retry_at.max(time + FIRST_RETRY_DELAY);
     }
 
-    /// Allows the next attempt at `key` at once.
+    /// Lets another attempt at `key` replace the latest one at once. The earlier ones still count.
+    pub fn cancel_attempt(&mut self, key: CandidateKey) {
+        if let Some(entry) = self.0.get_mut(&key) {
+            entry.attempt_count = entry.attempt_count.saturating_sub(1);
+            entry.retry_at = Timestamp(0);
+        }
+    }
+
+    /// Allows the next attempt at `key` at once, and forgets the earlier ones.
     pub fn reset_delay(&mut self, key: CandidateKey) {
         if let Some(entry) = self.0.get_mut(&key) {
             entry.attempt_count = 0;

@@ -113,8 +113,13 @@ impl ReservationPolicy {
                 let is_blocked = self.record.is_blocked(payee.key.to_address(), funds.time);
                 // Its path has had room for it.
                 let tag = AutomaticTag { priority: FundingPriority::High, ..tag };
-                let opening =
-                    Opening { contact: payee.clone(), is_hub: restoration.is_hub, capacity, tag };
+                let opening = Opening {
+                    contact: payee.clone(),
+                    is_hub: restoration.is_hub,
+                    capacity,
+                    min_capacity: capacity,
+                    tag,
+                };
                 if !is_blocked && (self.is_enabled() || !was_enabled) {
                     has_searched = true;
                     self.record.release.restorations.push(Restoration {

@@ -1,6 +1,7 @@
 //! The policy's decisions, on a wallet whose reservations open and close at once.
 
 mod radio;
+mod retries;
 
 use meshpay_base::Address;
 use meshpay_protocol::Identity;

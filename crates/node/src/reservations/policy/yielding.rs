@@ -14,9 +14,11 @@ use crate::fifo_map::FifoMap;
 
 /// A vendor keeps room for this many typical sales, since its customers may be asleep for hours.
 const VENDOR_ROOM_SALE_COUNT: u64 = 40;
-/// The time between two rounds of requests on one channel, and between two requests for one reservation.
+/// The time between two rounds of requests on one channel, and between the first two requests for one
+/// reservation. That doubles with each further one, since its funder sleeps or has declined.
 const CHANNEL_INTERVAL: Duration = Duration::from_secs(30);
 const RESERVATION_INTERVAL: Duration = Duration::from_secs(1800);
+const MAX_DOUBLING_COUNT: u8 = 4;
 /// The most requests of one round.
 const MAX_REQUEST_COUNT: usize = 16;
 
@@ -24,7 +26,8 @@ const MAX_REQUEST_COUNT: usize = 16;
 #[derive(Debug, Default)]
 pub(super) struct RelayYields {
     channel_times: FifoMap<ChannelId, Instant, 64>,
-    reservation_times: FifoMap<ReservationId, Instant, 512>,
+    /// When the next request for each reservation is due, and how often its interval has doubled.
+    retries: FifoMap<ReservationId, (Instant, u8), 4096>,
 }
 
 impl RelayYields {
@@ -45,14 +48,24 @@ impl RelayYields {
         channel: &ChannelView,
     ) -> Vec<ReservationId> {
         self.channel_times.insert(channel.id, now);
-        let mut locks = engine.list_forwarded_reservations(channel.id);
-        locks.retain(|(id, _)| {
-            self.reservation_times.get(id).is_none_or(|time| now >= *time + RESERVATION_INTERVAL)
-        });
         let excess = channel.funding.outgoing_amount.saturating_sub(channel.own_balance);
+        self.choose_due_reservations(now, engine.list_forwarded_reservations(channel.id), excess)
+    }
+
+    /// Chooses `excess` among those of `locks` for which a request is due, and counts the requests as sent.
+    pub fn choose_due_reservations(
+        &mut self,
+        now: Instant,
+        mut locks: Vec<(ReservationId, Amount)>,
+        excess: Amount,
+    ) -> Vec<ReservationId> {
+        locks.retain(|(id, _)| self.retries.get(id).is_none_or(|(due_at, _)| now >= *due_at));
         let ids = choose_least_useful(locks, excess);
         for id in &ids {
-            self.reservation_times.insert(*id, now);
+            let doubling_count =
+                self.retries.get(id).map_or(0, |it| MAX_DOUBLING_COUNT.min(it.1 + 1));
+            self.retries
+                .insert(*id, (now + RESERVATION_INTERVAL * (1 << doubling_count), doubling_count));
         }
         ids
     }
