@@ -1,5 +1,4 @@
-//! The amounts of hub channels: what their claims pay the relays under them (V1), and what a hub
-//! may lose (`docs/promises.md`).
+//! The amounts of hub channels: what their claims pay the relays under them (V1).
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -8,7 +7,7 @@ use meshpay_runtime::model::PaymentPart;
 use crate::checks::{Check, Findings};
 use crate::money::{list_lock_amounts, list_locks, list_relay_fees};
 use crate::network::{NODE_COUNT, list_peers};
-use crate::record::{FaultKind, Order, Record, Time};
+use crate::record::{Order, Record};
 
 /// Cents by node index.
 pub type Changes = [i64; NODE_COUNT];
@@ -16,14 +15,10 @@ pub type Changes = [i64; NODE_COUNT];
 /// A hub channel with at least one saved payment.
 pub struct HubChannel {
     funder: usize,
-    hub: usize,
     /// The sum of the saved payments' locks.
     pub total_cents: u64,
     /// The sum of the shares of the funding fee that those payments show.
     shown_share_cents: u64,
-    /// The part of `total_cents` whose claim may be lost. It is 0 unless both ends
-    /// have lost their disks since the first payment.
-    pub exposed_cents: u64,
     /// The funding locks of each route that agrees with all fees shown, from the hub backwards.
     /// The API gives a reservation's fee but not its route, so several may remain.
     routes: Vec<Vec<(usize, u64)>>,
@@ -72,15 +67,8 @@ impl HubChannel {
             )
         });
         let total_cents: u64 = shares.iter().map(|it| it.0).sum();
-        let start = parts.iter().map(|(order, _)| order.calls[0].start).min()?;
-        let has_lost_disk =
-            |node| record.has_fault(node, [start, Time::MAX], FaultKind::is_disk_loss);
-        let exposed_cents = match has_lost_disk(funder) && has_lost_disk(hub) {
-            true => total_cents.saturating_sub(funding.map_or(0, |it| it.redeemed_cents)),
-            false => 0,
-        };
         let shown_share_cents = shares.iter().filter_map(|it| it.1).sum();
-        Some(Self { funder, hub, total_cents, shown_share_cents, exposed_cents, routes })
+        Some(Self { funder, total_cents, shown_share_cents, routes })
     }
 
     /// Returns what the funder pays the relays under the channel, for each possible route.
@@ -94,23 +82,6 @@ impl HubChannel {
             changes
         };
         self.routes.iter().map(compute_changes).collect()
-    }
-
-    /// Adds to `slacks`, which are each node's possible loss and gain, what the loss of the exposed
-    /// claim moves from the hub and the relays under it back to the funder.
-    pub fn add_exposure(&self, slacks: &mut [[i64; 2]; NODE_COUNT]) {
-        if self.exposed_cents == 0 {
-            return;
-        }
-        slacks[self.hub][0] += self.exposed_cents as i64;
-        slacks[self.funder][1] += (self.exposed_cents + self.shown_share_cents) as i64;
-        let changes = self.list_fee_changes();
-        let relays = self.routes.iter().flat_map(|locks| &locks[1..]).map(|it| it.0);
-        for relay in relays.collect::<HashSet<_>>() {
-            slacks[relay][0] += changes.iter().map(|it| it[relay]).max().unwrap_or(0);
-            // A lower total can move the rounding by a cent in the relay's favor.
-            slacks[relay][1] += 1;
-        }
     }
 }
 

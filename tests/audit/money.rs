@@ -154,9 +154,8 @@ fn check_reservations(
             let amounts = unknown_orders.iter().map(|order| order.amount_cents);
             (transfers.get(id).map_or(0, Transfer::sum_amounts), amounts.sum())
         };
-        let exposed_cents = hub_channels.get(id).map_or(0, |it| it.exposed_cents);
         let is_met = reservation.paid_cents <= saved_cents + unknown_cents
-            && saved_cents - exposed_cents <= reservation.amount_cents;
+            && saved_cents <= reservation.amount_cents;
         findings.require(Check::Reservation, is_met, || {
             format!("{saved_cents} cents are saved on {reservation:?}")
         });
@@ -164,7 +163,7 @@ fn check_reservations(
 }
 
 /// Computes each node's account from the saved payments alone. The result is exact, except for the
-/// fees of payments whose path is unknown, and for hub channels whose ends both lost their disks.
+/// fees of payments whose path is unknown.
 fn check_conservation(
     record: &Record,
     transfers: &HashMap<String, Transfer>,
@@ -180,7 +179,6 @@ fn check_conservation(
         expected[order.payer] -= order.amount_cents as i64;
         expected[order.payee] += order.amount_cents as i64;
     }
-    hub_channels.values().for_each(|channel| channel.add_exposure(&mut slacks));
     for order in unknown_orders {
         let max_fee_cents = order.request.max_fee_cents.unwrap();
         slacks[order.payer][0] += max_fee_cents as i64;

@@ -154,8 +154,6 @@ pub struct HubFunding {
     pub funder: usize,
     /// What the relays get if all of it is spent.
     pub fee_cents: u64,
-    /// The highest total that the funder's own channel has shown.
-    pub redeemed_cents: u64,
 }
 
 /// The columns of `history --csv` that the checks use.

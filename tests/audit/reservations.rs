@@ -25,10 +25,10 @@ fn record_reservation(network: &Network, node: usize, view: &Reservation) {
         && view.is_hub
         && matches!(view.phase, ReservationPhase::Open | ReservationPhase::Closing)
     {
-        let funding = HubFunding { funder: node, fee_cents, redeemed_cents: 0 };
-        let funding = record.hub_fundings.entry(view.id.to_string()).or_insert(funding);
-        let redeemed_cents = view.paid_cents - view.unredeemed_cents;
-        funding.redeemed_cents = funding.redeemed_cents.max(redeemed_cents);
+        record
+            .hub_fundings
+            .entry(view.id.to_string())
+            .or_insert(HubFunding { funder: node, fee_cents });
     }
     let known = record.reservations.entry(view.id.to_string()).or_insert_with(|| view.clone());
     if view.paid_cents > known.paid_cents {

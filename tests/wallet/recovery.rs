@@ -5,6 +5,7 @@ pub mod disk_images;
 pub mod file_restores;
 pub mod filings;
 pub mod frozen_channels;
+pub mod hub_backups;
 pub mod lost_purchases;
 pub mod old_disks;
 pub mod open_parts;

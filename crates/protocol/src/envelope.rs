@@ -19,7 +19,7 @@ use crate::message::{Token, Update};
 use crate::state::BootNonce;
 
 /// The first byte of an envelope.
-pub const ENVELOPE_VERSION: u8 = 5;
+pub const ENVELOPE_VERSION: u8 = 6;
 /// The first byte of a compact envelope, version 3.
 pub const COMPACT_KIND: u8 = 0x43;
 

@@ -52,6 +52,10 @@ pub const MAX_HUB_LOCK_COUNT: usize = 8;
 /// At a kiosk, a lock of a lower rank is not held to the share of the funds that its incoming channel gets,
 /// which other payers' locks may have used. See [`exceeds_share`].
 pub const MIN_LIMITED_RANK: u8 = 4;
+/// Bytes of the voucher backup in a lock (H6a).
+pub const MAX_BACKUP_BYTES: usize = 896;
+/// The voucher backups on one channel from which on a hub forwards there for no further hub channel (H6b).
+pub const MAX_BACKUP_COUNT: usize = MAX_LOCK_COUNT / 2;
 /// Parts of one split payment (M1).
 pub const MAX_PART_COUNT: usize = 12;
 /// Invoices of one payee that are neither paid nor expired.
@@ -112,6 +116,6 @@ const _: () = {
     assert!(FUNDING_SLOT_COUNT + FUNDING_BATCH_SIZE <= MAX_FUNDING_LOCK_COUNT);
     assert!(MAX_DRAW_COUNT <= MAX_RESERVATION_COUNT);
     assert!(MAX_AUTOMATIC_CHANNEL_COUNT <= MAX_CHANNEL_COUNT);
-    // A path stores its number of parts in one byte, and a clear route's hop count precedes the tag 0x7f.
-    assert!(MAX_PART_COUNT <= u8::MAX as usize && MAX_HOP_COUNT < 0x7f);
+    // A path stores its number of parts in one byte, and a clear route's hop count precedes the tag 0x7d.
+    assert!(MAX_PART_COUNT <= u8::MAX as usize && MAX_HOP_COUNT < 0x7d);
 };

@@ -16,7 +16,7 @@ use crate::amount::Amount;
 use crate::blinding::{Blinding, End};
 use crate::funding::FundingCondition;
 use crate::keys::{Identity, NodeKey, SharedSecret};
-use crate::limits::MAX_HOP_COUNT;
+use crate::limits::{MAX_BACKUP_BYTES, MAX_HOP_COUNT};
 use crate::lock::{ChannelId, Hop, LockReference, LockSalt};
 use crate::onion::{Layer, Onion, derive_hop_secret};
 use crate::terms::Condition;
@@ -67,6 +67,9 @@ pub struct SealedRoute {
     /// [`Route`] encodes it.
     #[serde(skip)]
     salt: LockSalt,
+    /// The offerer's sealed copy of a hub voucher, or empty (H6a). [`Route`] encodes it.
+    #[serde(skip)]
+    backup: Box<[u8]>,
     #[serde(skip)]
     receiver_cache: ReaderCache<Step>,
     #[serde(skip)]
@@ -160,6 +163,7 @@ impl Route {
             reference: mask_reference(offerer, &onion, bytes),
             onion,
             salt,
+            backup: Box::default(),
             receiver_cache: ReaderCache::default(),
             offerer_cache: ReaderCache::default(),
         })
@@ -173,11 +177,26 @@ impl Route {
         }
     }
 
+    /// Returns the sealed voucher backup of the offerer, if there is one (H6a).
+    pub fn get_backup(&self) -> Option<&[u8]> {
+        match self {
+            Self::Sealed(sealed) if !sealed.backup.is_empty() => Some(&sealed.backup),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn set_backup(&mut self, bytes: Vec<u8>) {
+        let Self::Sealed(sealed) = self else { unreachable!("a clear route is never forwarded") };
+        sealed.backup = bytes.into();
+    }
+
     /// Whether the route has a length that a payer can give it.
     pub fn is_well_formed(&self) -> bool {
         match self {
             Self::Clear { hops, .. } => hops.len() < MAX_HOP_COUNT,
-            Self::Sealed(sealed) => sealed.onion.is_well_formed(),
+            Self::Sealed(sealed) => {
+                sealed.onion.is_well_formed() && sealed.backup.len() <= MAX_BACKUP_BYTES
+            }
         }
     }
 

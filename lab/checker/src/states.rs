@@ -105,11 +105,6 @@ impl EndState {
         self.loaded_intervals.last().map_or(Time(i64::MIN), |(_, end)| *end)
     }
 
-    /// Returns the first disk loss from which the end has not resumed.
-    pub fn get_unrecovered_loss_time(&self) -> Option<Time> {
-        self.unrecovered_loss_time
-    }
-
     /// Returns whether the end may have skipped the report of a version from `start` to `end`.
     pub fn has_gap(&self, start: Time, end: Time) -> bool {
         let index = self.gap_times.partition_point(|&time| time < start);

@@ -135,7 +135,7 @@ fn neighbor_that_keeps_changing_its_session_leaves_a_bounded_log() {
     for session in (1..=1000_u64).map(u64::to_be_bytes) {
         let sign = |echo| identity.sign(&hash("link-hello", &(sender, node_key, [session, echo])));
         let hello = (sender, session, echo.map(|echo| (echo, sign(echo))), false);
-        socket.send(&[&b"MP\x05\x02"[..], &encode(&hello)].concat()).unwrap();
+        socket.send(&[&b"MP\x06\x02"[..], &encode(&hello)].concat()).unwrap();
         // The node's hello has its own session, and then the echo of this one.
         while buffer[3] != 2 || buffer[48..56] != session {
             retry_interrupted(|| socket.recv(&mut buffer)).unwrap();

@@ -14,7 +14,7 @@ use meshpay_protocol::{Credential, Identity, NodeKey, Signature};
 use crate::support::network::Network;
 use crate::support::process::{retry_interrupted, wait_until};
 
-pub const PREFIX: [u8; 3] = *b"MP\x05";
+pub const PREFIX: [u8; 3] = *b"MP\x06";
 pub const FRAME: u8 = 0;
 pub const HELLO: u8 = 2;
 const LINK: LinkId = LinkId(0);

@@ -159,6 +159,14 @@ impl Channel {
         self.iter_settling_locks().map(|lock| lock.amount).chain([self.own_state().balance]).sum()
     }
 
+    /// Returns the hub's balance and the open locks that it has not decided to release.
+    pub fn compute_max_hub_total(&self) -> Amount {
+        let payable = self.peer_state().iter_open_locks().filter(|(index, lock)| {
+            !matches!(self.get_resolution(*index, lock), Some(Resolution::Release(_)))
+        });
+        payable.map(|(_, lock)| lock.amount).chain([self.own_state().balance]).sum()
+    }
+
     /// Iterates over the open locks that the hub has decided to settle.
     fn iter_settling_locks(&self) -> impl Iterator<Item = &Arc<Lock>> {
         self.peer_state().iter_open_locks().filter_map(|(index, lock)| {

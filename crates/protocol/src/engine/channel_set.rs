@@ -12,6 +12,7 @@ mod refills;
 mod refundable;
 mod storage;
 mod timing;
+mod voucher_backups;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Index;
@@ -25,6 +26,7 @@ use meshpay_history::StateCause;
 pub(super) use storage::prune_record;
 use storage::{load_record, report_corruption, store_channel};
 pub(super) use timing::{HintsById, MessageTimes, find_hints};
+use voucher_backups::BackupRecovery;
 
 use super::virtual_channel::{FundingIndex, QueryCursor};
 use super::{Context, Defect, Effect, Services};
@@ -43,6 +45,7 @@ pub(super) struct ChannelSet {
     /// The ledger channels.
     channels: BTreeMap<ChannelId, Channel>,
     hubs: HubChannels,
+    backups: BackupRecovery,
     /// The channels with each peer, by generation.
     generations: BTreeMap<Address, BTreeMap<u32, ChannelId>>,
     /// The channels that the next flush looks at. A channel whose queued locks wait for a slot stays

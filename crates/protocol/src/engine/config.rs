@@ -189,6 +189,12 @@ pub enum Defect {
     HubInfersRefund,
     /// A hub ends its funding lock while a lock of the hub channel is unresolved.
     HubEndWithOpenLock,
+    /// A hub seals no voucher into its forwards.
+    NoVoucherBackup,
+    /// A hub drops a redeemed proof, although the backup in an open forward lists its lock.
+    DropListedProof,
+    /// A hub with an old store forwards and ends its funding lock before its next channels have resumed.
+    NoBackupWait,
     /// A hub claims only the balance that the funder has countersigned.
     HubClaimWithoutProofs,
     /// A funder fails a committed payment when the hub has released its lock.

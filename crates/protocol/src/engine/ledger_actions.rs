@@ -144,7 +144,9 @@ fn list_groups(services: &Services, channels: &ChannelSet) -> Vec<ActionGroup> {
             ActionGroup::new(Amount::ZERO, make_signature_filing(lock, proof), true)
         }));
     }
-    groups.extend(channels.iter_hub_channels().filter_map(|it| prepare_hub_filing(services, it)));
+    groups.extend(
+        channels.iter_hub_channels().filter_map(|it| prepare_hub_filing(services, channels, it)),
+    );
     groups.extend(channels.iter_unconfirmed_claims().map(|(lock, claim)| {
         let stake = lock.compute_payout(claim.get_total());
         ActionGroup::new(stake, make_claim_filing(lock, claim), false)
@@ -156,7 +158,11 @@ fn list_groups(services: &Services, channels: &ChannelSet) -> Vec<ActionGroup> {
 ///
 /// The ledger completes it with proofs that arrive when no node has time to build a claim (H9). The funder's filing
 /// is also its close request, and so is due from the expiry on (H8).
-fn prepare_hub_filing(services: &Services, channel: &Channel) -> Option<ActionGroup> {
+fn prepare_hub_filing(
+    services: &Services,
+    channels: &ChannelSet,
+    channel: &Channel,
+) -> Option<ActionGroup> {
     let condition = &channel.get_hub()?.record.condition;
     let has_defect = |defect| services.config.has_defect(defect);
     let (end, is_due) = if channel.is_funder_end() {
@@ -168,7 +174,8 @@ fn prepare_hub_filing(services: &Services, channel: &Channel) -> Option<ActionGr
     if !is_due || !channel.is_voucher_needed() || has_defect(Defect::NoHubFiling) {
         return None;
     }
-    let (voucher, rank) = channel.copy.to_hub_voucher()?;
+    let backup = channels.find_backup_to_file(channel.id).map(|it| (it.voucher, it.rank));
+    let (voucher, rank) = backup.or_else(|| channel.copy.to_hub_voucher())?;
     let stake = voucher.body.sum_amounts();
     let filing = Box::new(HubFiling::sign(&services.identity, condition, end, rank, voucher));
     Some(ActionGroup::new(stake, Action::FileHubVoucher { condition: **condition, filing }, false))

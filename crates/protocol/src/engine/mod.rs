@@ -347,6 +347,7 @@ impl Engine {
         let Self { services, channels, roles, ledger_client } = self;
         let scope = &mut Scope::new(context, services, channels);
         scope.channels.suspend_hub_channels_after_loss(scope.services);
+        scope.channels.poll_backup_wait(context.now.monotonic, ledger_client.is_restored());
         // A withdrawn lock releases its incoming lock, which touches another channel.
         roles.withdraw_unviable_locks(scope);
         roles.follow_hub_channels(scope);

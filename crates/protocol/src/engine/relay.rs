@@ -75,7 +75,7 @@ impl Relay {
     ) {
         let result = scope.check_deadline(incoming, lock_hints.deadline).and_then(|()| {
             let forward = incoming.to_forward(&scope.services.identity, Some(reference));
-            let (hop, outgoing) = forward.ok_or(ReleaseCause::InvalidTerms)?;
+            let (hop, mut outgoing) = forward.ok_or(ReleaseCause::InvalidTerms)?;
             check_forward(scope, reference.channel, hop, outgoing.amount)?;
             let time = scope.services.clock.get_time(scope.now);
             scope.channels.check_hub_forward(scope.services, reference.channel, incoming, time)?;
@@ -88,6 +88,12 @@ impl Relay {
             let class = LockClass::from_time_left(lock_hints.deadline - scope.now.monotonic);
             let rank = self.raise_rank(source, class, lock_hints.rank);
             let next = scope.channels.get_newest(hop.node).ok_or(ReleaseCause::UnknownPeer)?;
+            scope.channels.attach_backup(
+                scope.services,
+                reference.channel,
+                next.id,
+                &mut outgoing,
+            )?;
             scope.offer_lock(next.id, Arc::new(outgoing), LockHints { rank, ..lock_hints })?;
             self.incoming_ranks.insert((source, reference), (class, lock_hints.rank));
             self.forwarded.insert(key, (source, reference));
@@ -128,6 +134,7 @@ impl Relay {
     ) -> BTreeSet<Address> {
         // The input that leads here may just have exposed the store as old (H5c).
         scope.channels.suspend_hub_channels_after_loss(scope.services);
+        scope.channels.index_backups(ids);
         let is_open = |&(_, LockReference { channel: id, index }): &RankKey| {
             scope.channels.get(id).is_some_and(|channel| {
                 !channel.is_closed() && channel.peer_state().get_open_lock(index).is_some()

@@ -1,5 +1,6 @@
 //! Funding locks and their conditions (V1, V6).
 
+mod backup;
 mod claim;
 mod close;
 mod ends;
@@ -12,6 +13,7 @@ mod voucher;
 
 use std::sync::Arc;
 
+pub(crate) use backup::VoucherBackup;
 pub use claim::{FundingClaim, get_claim_total};
 pub use close::FundingClose;
 pub use ends::OpenedCondition;
@@ -107,6 +109,7 @@ impl FundingLock {
         is_in_range(self.amount)
             && is_in_range(self.condition.capacity)
             && self.route.is_well_formed()
+            && self.route.get_backup().is_none()
             && self.payload.len() <= MAX_PAYLOAD_BYTES
     }
 

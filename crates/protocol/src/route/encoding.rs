@@ -13,11 +13,16 @@ use crate::lock::{LockSalt, ReleaseCause};
 const SEALED_TAG: u8 = 0x7f;
 /// The first byte of a sealed route with a salt.
 const SALTED_TAG: u8 = 0x7e;
+/// The first byte of a sealed route with a salt and a voucher backup.
+const BACKUP_TAG: u8 = 0x7d;
 
 impl Serialize for Route {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self {
             Self::Clear { hops, reference } => (hops, reference).serialize(serializer),
+            Self::Sealed(sealed) if !sealed.backup.is_empty() => {
+                (BACKUP_TAG, sealed.salt, &sealed.backup, sealed).serialize(serializer)
+            }
             Self::Sealed(sealed) if sealed.salt == LockSalt::NONE => {
                 (SEALED_TAG, sealed).serialize(serializer)
             }
@@ -42,9 +47,10 @@ trait Tagged: Sized {
 
 impl Tagged for Route {
     fn read_fields<'de, A: SeqAccess<'de>>(tag: u8, fields: &mut A) -> Result<Self, A::Error> {
-        if tag >= SALTED_TAG {
-            let salt = if tag == SALTED_TAG { read_field(fields)? } else { LockSalt::NONE };
-            return Ok(Self::Sealed(SealedRoute { salt, ..read_field(fields)? }));
+        if tag >= BACKUP_TAG {
+            let salt = if tag == SEALED_TAG { LockSalt::NONE } else { read_field(fields)? };
+            let backup = if tag == BACKUP_TAG { read_field(fields)? } else { Box::default() };
+            return Ok(Self::Sealed(SealedRoute { salt, backup, ..read_field(fields)? }));
         }
         let hops = (0..tag).map(|_| read_field(fields)).collect::<Result<_, _>>()?;
         Ok(Self::Clear { hops, reference: read_field(fields)? })

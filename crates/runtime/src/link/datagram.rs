@@ -6,7 +6,7 @@ use meshpay_protocol::{Credential, NodeKey, Signature};
 use serde::{Deserialize, Serialize};
 
 /// Covers every format that crosses a link: nodes of different versions get no link.
-pub(super) const VERSION: u8 = 5;
+pub(super) const VERSION: u8 = 6;
 const PREFIX: [u8; 3] = [b'M', b'P', VERSION];
 /// Keeps a datagram within the minimum MTU of IPv6.
 pub(super) const MTU_BYTES: usize = 1200;

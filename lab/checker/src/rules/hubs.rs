@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 
 use meshpay_history::{NodeId, PaymentStatus, Time};
 
-use crate::guarantee::Exclusion;
 use crate::states::EndState;
 use crate::verdict::{Context, Findings, Subject};
 use crate::{Channel, FundingLock, Lock, Outcome, Payment, Reservation, Rule, Run};
@@ -120,15 +119,12 @@ pub(super) fn end_channels(run: &mut Run) {
         let loss_times = channel.ends.iter().map(EndState::get_unload_time);
         let strand_time = (loss_times.chain(end_times).min())
             .filter(|_| !run.is_whole_path(reservation, |node| run.is_cooperative(node)));
-        let exclusion = find_absence_exclusion(run, channel);
 
         let channel = &mut run.channels[index];
         channel.end_time = end_times[FUNDER_SIDE].min(end_times[HUB_SIDE]);
         channel.forced_close_time = forced_close_time;
         channel.final_view_time = final_view_time;
         channel.strand_time = strand_time.unwrap_or(Time::MAX);
-        channel.exclusions.extend(exclusion);
-        channel.exclusions.sort_by_key(|exclusion| exclusion.time);
         for &lock_index in &channel.lock_indices {
             for (end, end_time) in run.locks[lock_index].ends.iter_mut().zip(end_times) {
                 if end.close_time.is_none() && end_time < Time::MAX {
@@ -148,16 +144,6 @@ pub(super) fn list_abandoned_nodes(run: &Run) -> BTreeSet<NodeId> {
     let reservations = channels.filter_map(|it| Some(&run.reservations[it.reservation_index?]));
     let locks = reservations.flat_map(|it| run.iter_funding_locks(it));
     locks.filter(|lock| lock.is_open()).flat_map(|lock| lock.nodes).collect()
-}
-
-/// Returns the hub's disk loss after which it never heard its absent funder, if it left the last hop to the ledger.
-/// An absent funder excuses no funding lock that the hub has ended (H8).
-fn find_absence_exclusion(run: &Run, channel: &Channel) -> Option<Exclusion> {
-    let [funder, hub] = channel.nodes;
-    let time = channel.ends[HUB_SIDE].get_unrecovered_loss_time()?;
-    run.get_node(funder).find_departure()?;
-    let description = format!("hub {hub} lost its disk at {time}, and funder {funder} is absent");
-    run.find_hub_total(channel).is_none().then_some(Exclusion { time, description })
 }
 
 /// Compares the totals of each hub channel's funding locks with its locks, whose outcomes must be decided.

@@ -281,8 +281,9 @@ fn lost_voucher_excuses_no_more_than_the_locks_of_its_hub_channel() {
 }
 
 #[test]
-fn absent_funder_excuses_a_lost_voucher_only_if_the_hub_left_its_last_hop_open() {
-    for (has_ended, expected) in [(false, &[][..]), (true, &[RelayCovered, NodeBalance])] {
+fn absent_funder_excuses_no_lost_voucher() {
+    for (has_ended, expected) in [(false, &[NodeBalance][..]), (true, &[RelayCovered, NodeBalance])]
+    {
         let mut history = History::new_hub_unpaid(&[]);
         history.resolve_lock(HUB_CHANNEL, Settled).reboot_hub_end(HUB, FaultKind::EmptyDisk);
         if has_ended {

@@ -91,8 +91,14 @@ fn check_no_refund(world: &World) -> Result<(), Violation> {
 }
 
 pub(super) fn list_models() -> Vec<Model> {
-    [list_honest_models(), list_disk_models(), list_ledger_models(), list_dishonest_models()]
-        .concat()
+    [
+        list_honest_models(),
+        list_disk_models(),
+        list_backup_models(),
+        list_ledger_models(),
+        list_dishonest_models(),
+    ]
+    .concat()
 }
 
 fn list_honest_models() -> Vec<Model> {
@@ -197,7 +203,61 @@ fn list_disk_models() -> Vec<Model> {
         create_model("hub-absence", 1, &[DiskLoss(&[0, 2])])
             .with_absences()
             .with_preparation(open_and_lock),
+        // The hub's next channel does not resume either, so no backup returns (H6c).
+        create_offline_model("hub-absence-after-payment", 1, &[DiskLoss(&[2])])
+            .with_absences()
+            .with_preparation(open_and_pay),
     ]
+}
+
+/// The hub loses its disk, and only its next channel can give the voucher back (H5d, H6a to H6c).
+fn list_backup_models() -> Vec<Model> {
+    let lose_hub_disk = |name| {
+        create_model(name, 1, &[DiskLoss(&[2]), KeyRestore(&[2]), FileRestore(2)])
+            .with_instant_packets(|it| it.get_kind() == Kind::Handshake || it.involves(1))
+            .with_invariant(|world| world.check_hub_after_departure_of_funder())
+    };
+    vec![
+        // The ordinary payment gives the hub a list in which it can drop the forward.
+        lose_hub_disk("hub-backup")
+            .with_preparation(open_and_lock)
+            .with_script(&[Pay(&[2, 3], 20)]),
+        lose_hub_disk("hub-replaced-backup").with_preparation(open_and_pay).with_script(&[SECOND]),
+        lose_hub_disk("hub-backup-of-two-locks")
+            .with_preparation(redeem_beside_open_lock)
+            .with_script(&[Pay(&[2, 3], 20)]),
+        lose_hub_disk("hub-backup-on-closed-channel")
+            .with_preparation(open_and_pay)
+            .with_script(&[Close { ends: [3, 2], force: true }, SyncLedger(3), SyncLedger(2)]),
+        // The funder shows the state from before its payment, and then closes or spends the capacity again.
+        Model::new("hub-backup-against-old-state", 5, 1, &[Reboot])
+            .with_channels(&[[0, 1], [1, 2], [2, 3], [2, 4]])
+            .with_instant_packets(|it| !it.involves(3))
+            .with_preparation(|world| {
+                open_and_pay(world);
+                world.make_dishonest(0);
+                world.restore(0);
+                world.wipe(2);
+                world.deliver_matching(|packet| !packet.involves(3));
+            })
+            .with_script(&[PayThroughHub(&[0, 2, 4], CAPACITY - 1)])
+            .with_script(&[CloseReservation(0)]),
+    ]
+}
+
+/// The first payment is redeemed. The backup in the second one's forward lists both locks, and its secret is in flight.
+fn redeem_beside_open_lock(world: &mut World) {
+    open_and_lock(world);
+    let accept = world.take_packet(3, Kind::Accept);
+    world.pay_through_hub(PATH, 7);
+    world.deliver_channel_messages();
+    let second_accept = world.take_packet(3, Kind::Accept);
+    world.deliver(&accept);
+    world.set_reachable(2, true);
+    world.deliver_all();
+    assert_eq!(world.list_funding_locks(1, 2)[0].get_total().0, 4);
+    world.set_reachable(2, false);
+    world.deliver(&second_accept);
 }
 
 fn list_ledger_models() -> Vec<Model> {

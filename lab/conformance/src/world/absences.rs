@@ -54,6 +54,19 @@ impl World {
         require(gain >= 0, Violation::WrongBalance { node: 1, gain })
     }
 
+    /// Checks that the hub, node 2, has lost nothing to its relayed payments if its funder, node 0, never returns (H6a).
+    pub(crate) fn check_hub_after_departure_of_funder(&self) -> Result<(), Violation> {
+        if !self.hosts[2].has_lost_disk {
+            return Ok(());
+        }
+        let arguments = ("departure", &self.hosts, &self.ledger, self.elapsed, &self.observations);
+        self.environment.0.verdicts.get_or_compute(&arguments, || {
+            let mut world = self.clone();
+            world.make_dishonest(0);
+            world.heal()
+        })
+    }
+
     /// Checks that node 2 gets all parts of the first payment although node 0 never returns, as long as node 1 has not
     /// dropped its settled part from their channel (M3e).
     pub(crate) fn check_split_after_absence_of_payer(&self) -> Result<(), Violation> {

@@ -115,6 +115,18 @@ impl World {
         let paths = &self.observations.reservation_paths;
         let reservation = paths.iter().rposition(|it| [it[0], it[it.len() - 1]] == path[..2]);
         let reservation = reservation.expect("the payer has reserved at the hub");
+        self.start_attempt_on_reservation(payment, reservation, path, part_cents);
+    }
+
+    /// As [`start_hub_attempt`](Self::start_hub_attempt), over the hub channel of `reservation`.
+    pub fn start_attempt_on_reservation(
+        &mut self,
+        payment: PaymentIndex,
+        reservation: ReservationIndex,
+        path: &[NodeIndex],
+        part_cents: Option<u64>,
+    ) {
+        let paths = &self.observations.reservation_paths;
         let fee = FEE * (path.len() + paths[reservation].len() - 4) as u64;
         self.observations.edit(|all| {
             let observed = &mut all.payments[payment];

@@ -310,9 +310,10 @@ fn count_kept_proofs(world: &mut World) -> usize {
 }
 
 #[test]
-fn hub_drops_a_proof_once_the_funder_has_countersigned() {
+fn hub_drops_a_proof_once_the_funder_and_the_last_hop_have_countersigned() {
     let mut world = create_open();
     pay_without_relay(&mut world, &FIRST_PATH, 10);
+    world.exchange(RELAY, HUB);
     world.reboot(HUB);
     assert_eq!(count_kept_proofs(&mut world), 0);
 }

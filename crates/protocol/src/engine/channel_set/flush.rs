@@ -47,9 +47,9 @@ impl ChannelSet {
         touched.into_iter().flat_map(|id| self.touch(id).take_unviable_funding_locks(now)).collect()
     }
 
-    /// When the first queued lock expires, or deferred operations may be due.
+    /// When the first queued lock expires, deferred operations may be due, or the wait for voucher backups ends.
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.timers.get_next()
+        self.timers.get_next().into_iter().chain(self.backups.get_deadline()).min()
     }
 
     /// Signs each touched channel once.
@@ -129,16 +129,18 @@ impl ChannelSet {
         services.trace_signed_locks(channel);
     }
 
-    /// The settled outgoing locks whose proof no upstream channel needs any more (C4).
-    fn find_droppable_locks(&self, services: &Services, id: ChannelId) -> BTreeSet<u64> {
-        let is_safe = |lock: &Lock| {
-            !self.is_proof_needed(&self[id], lock) || services.config.has_defect(Defect::EarlyDrop)
+    /// The settled outgoing locks whose proof no upstream channel needs any more (C4, H6).
+    pub(super) fn find_droppable_locks(&self, services: &Services, id: ChannelId) -> BTreeSet<u64> {
+        let needed_backups = self.find_needed_backups(services, &self[id]);
+        let is_safe = |index: &u64, lock: &Lock| {
+            !needed_backups.contains(index) && !self.is_proof_needed(&self[id], lock)
+                || services.config.has_defect(Defect::EarlyDrop)
         };
         let locks = self[id].own_state().locks.iter();
         locks
-            .filter(|(_, entry)| {
+            .filter(|(index, entry)| {
                 entry.proof.as_ref().is_some_and(|proof| {
-                    is_safe(&entry.lock)
+                    is_safe(index, &entry.lock)
                         && !self.is_proof_displaced(services, &self[id], &entry.lock, proof)
                 })
             })

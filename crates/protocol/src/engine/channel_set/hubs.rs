@@ -158,6 +158,9 @@ impl ChannelSet {
             self.hubs.decided.insert(id);
         } else {
             services.trace_state(&channel, StateCause::Loaded);
+            if channel.get_hub().is_some_and(|hub| hub.record.may_be_old) {
+                self.backups.start_wait(services);
+            }
         }
         self.hubs.channels.insert(id, channel);
         self.touch(id);
@@ -195,6 +198,9 @@ impl ChannelSet {
         if funding.is_recovered {
             let is_hub_end = channel.is_hub_end();
             channel.get_hub_mut().expect("it is a hub channel").record.may_be_old = is_hub_end;
+            if is_hub_end {
+                self.backups.start_wait(services);
+            }
             self.expect_hub_answer(services, id);
         }
     }
@@ -230,8 +236,9 @@ impl ChannelSet {
             }
             self.create_hub_channel(services, funding);
         }
-        let is_confirmed =
-            self[id].is_resumed && self.has_last_hop_answered(funding.funding_channel);
+        let is_confirmed = self[id].is_resumed
+            && self.has_last_hop_answered(funding.funding_channel)
+            && !self.awaits_backups(id);
         let channel = self.hubs.channels.get_mut(&id).expect("the channel is known");
         let (old_intent, needed_resume) = (channel.close_intent, channel.needs_resume());
         let old = channel.get_hub().expect("it is a hub channel").clone();
@@ -292,7 +299,8 @@ impl ChannelSet {
     ) -> Result<(), ReleaseCause> {
         let Some(hub) = self[id].get_hub() else { return Ok(()) };
         let has_defect = |defect| services.config.has_defect(defect);
-        let is_current = !self.awaits_last_hop(id) && !self[id].is_below_claim();
+        let is_current =
+            !self.awaits_last_hop(id) && !self.awaits_backups(id) && !self[id].is_below_claim();
         let checks_reservation = !has_defect(Defect::HubForwardAfterClose);
         if checks_reservation && lock.deadline.max(time) > hub.record.condition.expiry {
             Err(ReleaseCause::DeadlineTooFar)
@@ -328,6 +336,7 @@ impl ChannelSet {
             channel.get_hub_mut().expect("it is a hub channel").record.may_be_old = true;
             channel.is_dirty = true;
             self.start_hub_resume(*id);
+            self.backups.start_wait(services);
         }
         if ids.is_empty() || services.config.has_defect(Defect::HubTrustsOldDisk) {
             return;

@@ -1,32 +1,11 @@
 //! Money that an honest node loses with its disk, although another node or the ledger could keep a copy.
 
-use meshpay_conformance::{DAY, Status, TIMEOUT};
+use meshpay_conformance::{DAY, TIMEOUT};
 
 use crate::filings::{pass_intervals, pass_intervals_in_contact};
 use crate::forwarded_proofs::create_dropped_first_hop;
 use crate::split::drop_first_part_and_wipe;
 use crate::*;
-
-#[test]
-#[should_panic(expected = "the hub has lost what it forwarded")]
-fn hub_without_its_disk_is_paid_although_the_funder_never_returns() {
-    let [funder, relay, hub, payee] = PATH;
-    let [control, actual] = [World::reboot, World::wipe].map(|restart| {
-        let mut world = create_line();
-        world.reserve_at_hub(&[funder, relay, hub], 100);
-        world.deliver_all();
-        let payment = world.pay_through_hub(&[funder, hub, payee], AMOUNT);
-        world.deliver_matching(|packet| !packet.involves(relay));
-        assert_eq!(world.get_status(payment), Some(Status::Saved));
-        world.drop_packets();
-        restart(&mut world, hub);
-        pass_intervals_in_contact(&mut world, 8, &[relay, hub, payee]);
-        assert_eq!(world.compute_gain(payee), 10);
-        world.compute_gain(hub)
-    });
-    assert_eq!(control, 1);
-    assert_eq!(actual, 1, "the hub has lost what it forwarded");
-}
 
 /// The first relay has dropped the settled part from both hops, so only the payer has the proof that would pay the
 /// second part (`journal/bugs/relay-keeps-the-proof-of-a-part.md`).

@@ -24,16 +24,26 @@ impl IncomingReservation {
     }
 
     /// Ends the funding lock once the funder can add no lock and every lock is resolved (H7), and takes the claim
-    /// of the hub channel.
+    /// of the hub channel, or a higher one from its backups (H6c).
     pub(super) fn follow_hub_channel(&mut self, scope: &Scope<'_>) {
         let Some(channel) = self.find_hub_channel(scope.channels) else { return };
         let ignores_locks = scope.services.config.has_defect(Defect::HubEndWithOpenLock);
-        if channel.peer_state().is_closing && (channel.is_drained() || ignores_locks) {
+        if channel.peer_state().is_closing
+            && (channel.is_drained() || ignores_locks)
+            && !scope.channels.awaits_backups(channel.id)
+        {
             self.advance_status(BeneficiaryStatus::Closed);
         }
         // The funder usually countersigns within a second. A proof would enlarge the claim on every hop, and
         // show the relays the condition of the lock, so it waits for the next upkeep.
         self.take_hub_claim(scope, self.status > BeneficiaryStatus::Open);
+        let known_total = self.get_total().max(channel.compute_hub_total());
+        let claim = scope.channels.build_backup_claim(channel.id, self.claim.as_deref());
+        if let Some(claim) =
+            claim.filter(|it| it.get_total() > known_total && self.condition.is_met_by(it))
+        {
+            self.claim = Some(claim);
+        }
     }
 
     /// Takes the claim of the funder's newest voucher if it is higher, and counts its locks if it `uses_proofs` (H3).
@@ -80,7 +90,11 @@ impl IncomingReservation {
         let is_verified = channel.is_resumed
             || has_no_unknown_lock
             || scope.services.config.has_defect(Defect::EndWithoutFunder);
-        if is_end_due && is_verified && channel.is_drained() {
+        if is_end_due
+            && is_verified
+            && channel.is_drained()
+            && !scope.channels.awaits_backups(channel.id)
+        {
             self.advance_status(BeneficiaryStatus::Closed);
         }
     }
