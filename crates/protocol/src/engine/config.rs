@@ -125,6 +125,8 @@ pub enum Defect {
     AnyVoucherTotal,
     /// A beneficiary takes any message of a funder for the answer to this boot's query.
     IgnoreFunderEcho,
+    /// A beneficiary lets its invoices expire on the answer of a funder that has lost its store.
+    TrustFunderWithoutRecord,
     /// A funder files neither claims, commits nor hub vouchers at the ledger.
     NoFunderFiling,
     /// Neither end of a hub channel files its voucher at the ledger.

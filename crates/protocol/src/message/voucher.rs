@@ -34,6 +34,8 @@ pub struct FunderMessage {
     pub echo: Option<BootNonce>,
     /// Whether the beneficiary has yet to answer this boot of the funder (V13).
     pub has_query: bool,
+    /// Whether a lost copy of the funder's store may have committed vouchers that this message lacks (V15h).
+    pub may_lack_vouchers: bool,
 }
 
 /// What a [`FunderMessage`] asks for. It is repeated until it is answered.

@@ -45,7 +45,7 @@ fn find_defect(run: &Run, payment: &Payment, request: &Request) -> Option<&'stat
         let has_restarted =
             payee.find_outage(creation_time).is_some_and(|(start, _)| start <= time);
         let may_be_unknown = run.may_doubt_history(request.payee, creation_time, time)
-            || (has_restarted && !is_verifiable);
+            || (has_restarted && (!is_verifiable || run.has_funder_lost_disk(request.payee, time)));
         status == Unknown && !may_be_unknown
     });
     let is_settled = run.drain_time.is_some()
@@ -74,6 +74,18 @@ fn find_defect(run: &Run, payment: &Payment, request: &Request) -> Option<&'stat
 }
 
 impl Run {
+    /// Returns whether the funder of a direct reservation at `payee` has lost its disk between its opening and `time`.
+    /// It can then not show a restarted `payee` that no voucher paid an invoice (V15h).
+    fn has_funder_lost_disk(&self, payee: NodeId, time: Time) -> bool {
+        self.reservations.iter().any(|reservation| {
+            let funder = reservation.funder.map(|funder| self.get_node(funder));
+            let loss_time = funder.and_then(|it| it.find_disk_loss(reservation.start_time));
+            reservation.hub_channel_index.is_none()
+                && reservation.get_beneficiary() == Some(payee)
+                && loss_time.is_some_and(|it| it <= time)
+        })
+    }
+
     /// Returns whether only a funder that is not cooperative knows if a voucher paid the invoice that
     /// `payee` created at `creation_time`: its funding lock precedes the payee's next boot, and is still
     /// open (V15).

@@ -244,6 +244,27 @@ fn absent_funder_keeps_an_invoice_checking_only_after_a_boot_of_the_payee() {
 }
 
 #[test]
+fn invoice_of_a_rebooted_payee_may_be_unknown_only_if_its_funder_has_lost_its_disk() {
+    use meshpay_history::InvoiceStatus::{Open, Unknown};
+    for (funder_kind, has_payee_rebooted, is_allowed) in [
+        (FaultKind::EmptyDisk, true, true),
+        (FaultKind::EmptyDisk, false, false),
+        (FaultKind::Reboot, true, false),
+    ] {
+        let mut history = History::new_reserved();
+        history.set_time(1.0).push(Entry::Invoice { index: 0, status: Open });
+        history.push_reply(Failed, None).set_time(5.0).restart_node(PAYER, funder_kind);
+        history.report_state(0, 0, StateCause::Resumed);
+        if has_payee_rebooted {
+            history.restart_node(PAYEE, FaultKind::Reboot).report_state(1, 1, StateCause::Resumed);
+        }
+        history.push(Entry::Invoice { index: 0, status: Unknown }).end_reservation([0, 0]);
+        let verdict = history.check_records().unwrap();
+        assert_eq!(verdict.violations.iter().all(|it| it.rule != FinalInvoice), is_allowed);
+    }
+}
+
+#[test]
 fn committed_voucher_that_the_payee_shows_as_paid_must_be_redeemed() {
     for (total, is_paid) in [(AMOUNT, true), (0, false)] {
         let mut history = History::new_reserved();

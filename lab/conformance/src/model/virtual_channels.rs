@@ -209,6 +209,21 @@ fn list_recovery_models() -> Vec<Model> {
             world.deliver_matching(|packet| !packet.is_channel_message());
             world.send(answer);
         }),
+        // Both ends may lose the voucher, so only the invoice's status is judged with the second loss. A funder on a
+        // disk image cannot know of its own loss.
+        Model::new(
+            "voucher-lost-at-both-ends",
+            3,
+            1,
+            &[Fault::KeyRestore(&[0]), Fault::FileRestore(0)],
+        )
+        .with_invariant(|world| world.check_invoices_on_old_beneficiary())
+        .with_preparation(|world| {
+            open(world);
+            let invoice = world.create_invoice(2, 3);
+            [0, 2].into_iter().for_each(|node| world.back_up(node));
+            world.pay_by_voucher([0, 2], 3, Some(invoice));
+        }),
         // The two ends may have no contact until the lock has ended.
         Model::new("filed-by-funder", 3, 1, &[Reboot, DiskLoss(&[2])])
             .with_absences()

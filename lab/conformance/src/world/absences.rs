@@ -67,6 +67,15 @@ impl World {
         })
     }
 
+    /// Checks that no paid invoice ends as unpaid, if the beneficiary, node 2, boots from its backup now (V15h).
+    pub(crate) fn check_invoices_on_old_beneficiary(&self) -> Result<(), Violation> {
+        let mut world = self.clone();
+        world.drop_packets();
+        world.restore(2);
+        world.run_honest_nodes()?;
+        world.check_unpaid_invoices()
+    }
+
     /// Checks that node 2 gets all parts of the first payment although node 0 never returns, as long as node 1 has not
     /// dropped its settled part from their channel (M3e).
     pub(crate) fn check_split_after_absence_of_payer(&self) -> Result<(), Violation> {

@@ -72,6 +72,7 @@ impl World {
             request: Some(request),
             echo: None,
             has_query: false,
+            may_lack_vouchers: false,
         }))
     }
 

@@ -247,10 +247,7 @@ impl World {
                 sale_count.max(invoice_sales.count()).max(own_sales.count()).max(series_count);
             require(max_count <= 1, Violation::PaidTwice(index))?;
         }
-        for (node, id) in &self.observations.unpaid_invoices {
-            let is_paid = self.observations.sales.values().any(|it| it.invoice_id == Some(*id));
-            require(!is_paid, Violation::WrongInvoiceStatus(*node))?;
-        }
+        self.check_unpaid_invoices()?;
         for ends in self.list_hub_ends() {
             let [own, other] =
                 [ends, [ends[1], ends[0]]].map(|[node, peer]| self.get_state(node, peer).0);
@@ -270,6 +267,15 @@ impl World {
                     Violation::Diverged(ends),
                 )?;
             }
+        }
+        Ok(())
+    }
+
+    /// Checks that no invoice was shown as unpaid and as paid.
+    pub(super) fn check_unpaid_invoices(&self) -> Result<(), Violation> {
+        for (node, id) in &self.observations.unpaid_invoices {
+            let is_paid = self.observations.sales.values().any(|it| it.invoice_id == Some(*id));
+            require(!is_paid, Violation::WrongInvoiceStatus(*node))?;
         }
         Ok(())
     }
@@ -298,7 +304,11 @@ impl World {
 
     fn check_invoice(&self, node: NodeIndex) -> Result<(), Violation> {
         let status = self.get_newest_invoice(node).and_then(|id| self.get_invoice_status(node, id));
-        let may_have_lost_history = self.hosts[node].has_lost_disk || self.needs_ledger();
+        // A restarted payee cannot tell its store from an old one if a funder has lost its own (V15h).
+        let has_lost_funder = (self.observations.reservation_paths.iter())
+            .any(|path| path.last() == Some(&node) && self.hosts[path[0]].has_lost_disk);
+        let may_have_lost_history =
+            self.hosts[node].has_lost_disk || has_lost_funder || self.needs_ledger();
         let is_expected = match status {
             Some(InvoiceStatus::Checking) => false,
             Some(InvoiceStatus::Unknown) => may_have_lost_history,

@@ -68,29 +68,6 @@ fn saved_payment_survives_lost_disks_at_both_ends_of_its_reservation() {
     assert_eq!(world.compute_gain(BENEFICIARY), 9, "the saved payment is reversed");
 }
 
-/// `journal/bugs/expired-after-both-ends-lose-a-voucher.md`
-#[test]
-#[should_panic(expected = "the paid invoice has expired")]
-fn paid_invoice_does_not_expire_after_lost_disks_at_both_ends_of_its_reservation() {
-    let mut world = create_open(3);
-    let invoice = world.create_invoice(BENEFICIARY, 4);
-    let [_, commit] = crate::voucher::commit_voucher(&mut world, 4, Some(invoice));
-    world.back_up(BENEFICIARY);
-    let mut unpaid = world.clone();
-    world.deliver(&commit);
-    assert_eq!(world.count_sales(PAYMENT), 1);
-    for world in [&mut world, &mut unpaid] {
-        world.drop_packets();
-        world.wipe(FUNDER);
-        world.restore(BENEFICIARY);
-        world.run_until_stable(|_| true).unwrap();
-    }
-    // In `unpaid` the backup is current, so its restore is a plain reboot.
-    assert!(world.iter_nodes().all(|node| world.get_engine(node) == unpaid.get_engine(node)));
-    let status = world.get_invoice_status(BENEFICIARY, invoice);
-    assert_ne!(status, Some(InvoiceStatus::Expired), "the paid invoice has expired");
-}
-
 #[test]
 #[should_panic(expected = "the payment is undecided")]
 fn payment_is_final_although_its_payee_stays_away() {

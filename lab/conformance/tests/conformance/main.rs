@@ -59,6 +59,7 @@ mod stored_answers;
 mod superseded_channels;
 mod timeout;
 mod top_up;
+mod unknown_invoices;
 mod upgrade;
 mod voucher;
 mod voucher_choice;

@@ -76,6 +76,7 @@ mod defects {
         any_voucher_total_is_found: AnyVoucherTotal, "dishonest-funder", Violation::WrongBalance { node: 2, .. },
         showing_paid_before_the_countersignature_is_found: ConfirmBeforeCountersignature, "abort-after-wipe", Violation::WrongBalance { node: 2, gain: 0 },
         replayed_answer_is_found: IgnoreFunderEcho, "replayed-answer", Violation::WrongInvoiceStatus(2),
+        trusting_a_funder_without_a_record_is_found: TrustFunderWithoutRecord, "voucher-lost-at-both-ends", Violation::WrongInvoiceStatus(2),
         missing_filing_is_found: NoFunderFiling, "filed-by-funder", Violation::WrongBalance { .. } | Violation::FailedButPaid(_),
         unfiled_proof_of_a_relay_is_found: NoBackupFiling, "absence-after-payment", Violation::WrongBalance { .. } | Violation::FailedButPaid(_),
         end_without_the_funder_is_found: EndWithoutFunder, "absence-after-voucher", Violation::WrongBalance { .. } | Violation::FailedButPaid(_),

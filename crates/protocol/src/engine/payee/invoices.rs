@@ -10,7 +10,7 @@ use super::{IncomingRecord, PaymentKey};
 use crate::amount::Amount;
 use crate::engine::metadata::InvoiceMetadata;
 use crate::engine::outbox::Outbox;
-use crate::engine::recovery::history_verifier::{BootIndex, HistoryScope, UnpaidWitness};
+use crate::engine::recovery::history_verifier::{BootIndex, HistoryScope, Source, UnpaidWitness};
 use crate::engine::{Context, Effect, Scope, Services};
 use crate::limits::{MAX_OPEN_INVOICE_COUNT, RETAINED_INVOICE_COUNT};
 use crate::lock::{ChannelId, LockReference, ReleaseCause};
@@ -87,6 +87,11 @@ impl Invoices {
         let (start, end) = (Key::UnfinishedInvoice(FIRST_ID), Key::for_invoice_order(0, FIRST_ID));
         for InvoiceMetadata { id, boot } in scan_records(scope.store, start, end, usize::MAX)? {
             match self.get(&scope.services.outbox, scope.to_context(), id)? {
+                Some((record, InvoiceStatus::Checking | InvoiceStatus::Unknown))
+                    if record.state == InvoiceState::Unknown =>
+                {
+                    self.unknown.insert(record.sequence, id);
+                }
                 Some((record, InvoiceStatus::Checking)) => {
                     let previous_boot = scope.services.history_verifier.get_previous_boot();
                     let boot = boot.unwrap_or(previous_boot);
@@ -106,7 +111,7 @@ impl Invoices {
         self.load_unknown(scope)
     }
 
-    /// No stored index has the unknown invoices. Only a store that has lost history is searched.
+    /// No stored index has the invoices that a loss of history has made unknown. Only such a store is searched.
     fn load_unknown(&mut self, scope: &Scope<'_>) -> Result<(), StoreError> {
         let mut before = scope.services.history_verifier.get_loss_sequence().map(|_| u64::MAX);
         while before.is_some() {
@@ -467,6 +472,23 @@ impl Invoices {
     fn stop_taking_locks(&mut self, id: InvoiceId) {
         self.expiries.set(id, None);
         self.changed.insert(id);
+    }
+
+    /// Makes the invoices that wait for the answer of `funder` unknown, since it cannot give one (V15h). They stay in
+    /// the stored index, because this store may have lost no history.
+    pub fn mark_unknown(&mut self, services: &mut Services, funder: Source) {
+        let mut boots = self.unverified_boots.clone();
+        boots.retain(|boot| services.history_verifier.awaits_reservation(funder, *boot));
+        if boots.is_empty() {
+            return;
+        }
+        self.unverified_boots.retain(|boot| !boots.contains(boot));
+        let waiting = self.unfinished.iter().filter(|(_, invoice)| boots.contains(&invoice.boot));
+        for (id, boot) in Vec::from_iter(waiting.map(|(id, invoice)| (*id, Some(invoice.boot)))) {
+            self.finish(services, id, InvoiceState::Unknown);
+            services.outbox.put(Key::UnfinishedInvoice(id), &InvoiceMetadata { id, boot });
+            self.changed.insert(id);
+        }
     }
 
     /// Stores the outcome of each invoice that nothing can pay any more, and announces the changes.

@@ -311,20 +311,14 @@ impl HistoryVerifier {
 
     /// Whether a source of payments in `scope` from the boot `since` on has yet to answer.
     pub fn has_unverified_source(&self, scope: HistoryScope, since: BootIndex) -> bool {
-        // Only the boot that created an invoice accepts a voucher for it (P6).
-        let may_have_paid = |source| {
-            since == BootIndex::MIN
-                || self
-                    .arrival_boots
-                    .get(source)
-                    .is_none_or(|(boot, recovery_boot)| *boot == since || *recovery_boot <= since)
-        };
         let has_reservation = |source: fn(ReservationKey) -> Source, peer: Option<Address>| {
             let [first, last] = [0, u8::MAX].map(|byte| {
                 let peer = peer.unwrap_or(Address([byte; 6]));
                 source(ReservationKey { peer, digest: Digest([byte; 32]) })
             });
-            self.unverified.range(first..=last).any(may_have_paid)
+            self.unverified
+                .range(first..=last)
+                .any(|source| self.awaits_reservation(*source, since))
         };
         let mut channels = self.unverified.iter().map_while(|source| match source {
             Source::Channel(id) => Some(id),
@@ -349,6 +343,15 @@ impl HistoryVerifier {
                 }
                 HistoryScope::Received(payer) => has_reservation(Source::Funder, payer),
             }
+    }
+
+    /// Returns whether the other end of the reservation `source` has yet to answer for the boot `since`. Only the boot
+    /// that created an invoice accepts a voucher for it (P6).
+    pub fn awaits_reservation(&self, source: Source, since: BootIndex) -> bool {
+        self.unverified.contains(&source)
+            && (since == BootIndex::MIN
+                || (self.arrival_boots.get(&source))
+                    .is_none_or(|(boot, recovery_boot)| *boot == since || *recovery_boot <= since))
     }
 
     /// Whether the store holds the answer of channel `id` for the invoices of `invoice_boot` (S12c).

@@ -21,7 +21,7 @@ use crate::blinding::End;
 use crate::codec::embedded;
 use crate::engine::channel_set::ChannelSet;
 use crate::engine::payer::VoucherOutcome;
-use crate::engine::recovery::history_verifier::Source;
+use crate::engine::recovery::history_verifier::{BootIndex, Source};
 use crate::engine::{Defect, Effect, Scope, Services};
 use crate::funding::{
     FundingClaim, FundingCondition, FundingEntry, FundingId, FundingLock, OpenedCondition,
@@ -90,6 +90,9 @@ struct Reservation {
     /// Whether the funding lock on the first hop has ended, or provably does not exist.
     #[n(7)]
     has_lock_ended: bool,
+    /// The boot that opened the reservation. It is absent if the record was rebuilt from the lock, or is of format 5.
+    #[n(8)]
+    opening_boot: Option<BootIndex>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -144,6 +147,7 @@ impl Reservation {
             commit: None,
             is_commit_refused: false,
             has_lock_ended: false,
+            opening_boot: None,
         }
     }
 
@@ -300,6 +304,7 @@ impl Funder {
         scope.offer_funding_lock(first_hop, lock.clone())?;
         let reservation = Reservation {
             beneficiary_locator: order.beneficiary_locator.clone(),
+            opening_boot: Some(scope.services.history_verifier.get_current_boot()),
             ..Reservation::new(
                 &lock,
                 condition,

@@ -231,6 +231,7 @@ impl Beneficiary {
             },
             echo: None,
             has_query: false,
+            may_lack_vouchers: false,
         };
         self.apply_message(scope, payee, &old, new, &message)?;
         // A commit that no channel can decide any more must not keep the lock open until L4.

@@ -7,6 +7,7 @@ use super::{Beneficiary, IncomingReservation};
 use crate::amount::Amount;
 use crate::blinding::End;
 use crate::engine::payee::{Payee, get_history_state};
+use crate::engine::recovery::history_verifier::Source;
 use crate::engine::virtual_channel::table::ReservationRecord;
 use crate::engine::{Defect, Scope};
 use crate::funding::OpenedCondition;
@@ -55,6 +56,7 @@ impl IncomingReservation {
             }),
             echo: None,
             has_query: false,
+            may_lack_vouchers: false,
         })
     }
 
@@ -170,6 +172,11 @@ impl Beneficiary {
         message: &FunderMessage,
     ) -> Result<Reaction, StoreError> {
         let key = new.get_key();
+        if message.may_lack_vouchers
+            && !scope.services.config.has_defect(Defect::TrustFunderWithoutRecord)
+        {
+            payee.invoices.mark_unknown(scope.services, Source::Funder(key));
+        }
         new.follow_last_hops(scope);
         if let Some(claim) = message.claim.verify_above(&new.condition, new.get_total()) {
             new.adopt_claim(scope, payee, claim)?;

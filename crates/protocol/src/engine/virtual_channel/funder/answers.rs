@@ -277,6 +277,7 @@ fn answer_without_record(
             request: Some(FunderRequest::Close(None)),
             echo: message.query.map(|_| nonce),
             has_query: false,
+            may_lack_vouchers: true,
         };
         scope.services.send_to(sender, &[], Message::Funder(Box::new(answer)), None);
     }

@@ -165,6 +165,8 @@ impl Funder {
             request,
             echo: reply.echo,
             has_query: self.queries.contains(&key),
+            may_lack_vouchers: services.history_verifier.get_rollback_boot()
+                > reservation.opening_boot,
         };
         services.send_to(
             reservation.condition.beneficiary,
