@@ -8,5 +8,6 @@ The filed proof still settled the first hop. The payer paid 0.12, the first rela
 **Cause.** The payee trusts an abort for a recovered lock, and does not ask the ledger, which has the only copy of the proof.
 
 **No fix was tried.** The payee could wait for a sync before it releases a recovered lock that is old enough to have been filed, or whose channel is frozen.
+That makes an honest payer's refund wait for the ledger, against promise 2. A [hub's backup](hub-loses-its-vouchers.md) does not help: this payee has reached no channel peer since it got the secret.
 
 **Test.** `payee_without_its_disk_keeps_a_filed_lock_although_the_payer_aborts_it` is expected to fail.

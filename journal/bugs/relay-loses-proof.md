@@ -34,6 +34,24 @@ Afterwards the payee meets nobody. The payer, the relay and the ledger have equa
 or the payer pays for nothing. So each decision is wrong in one of them. Leaving the lock undecided until the payee returns would keep an honest payer's money for ever whenever a payee's device is gone,
 which is the commoner fault, and the claim expiry exists to bound that. Having the relay wait for upstream before it countersigns does not help: the payee's own signed settlement binds it.
 
+## A second attempt, which failed
+
+The argument above assumes today's messages, so a later review asked for a design without that loss in which no receipt waits for an upstream hop. `known_issues/lost_settlement.rs` in `lab/conformance` has the two experiments.
+The first runs A and B on the real engine, and asserts that the payer and the relay end in equal states.
+
+| design | why it fails |
+| --- | --- |
+| The wiped relay forces its next channel closed on day 30. A payee that syncs then files the proof, and the old state stands against one that does not. | **Run,** with the close as a request. The relay no longer loses the 0.10, but the old state also undoes every earlier payment on that channel. After an earlier 5.00 from the payee, it ends with 0 instead of 4.90, and the payee's sale is reversed. The relay cannot know which case it is in. |
+| A backup in another channel, as for a [hub's voucher](hub-loses-its-vouchers.md) | The voucher exists before the hub risks money, but the proof only after the payee has it. The relay then may reach nobody but the payee. |
+| The relay gives the proof to any neighbor while its upstream peer is away. | It narrows the case to a relay without another neighbor, and needs storage, a quota and filings for strangers. Not built. |
+| The accept lets the payer compute the proof from its secret, so that the payer can file it. | In B the payer then pays for a lock that the payee has released. It needs a payee that never times out (P11), so every vanished payer would freeze its route for 90 days. |
+| The ledger takes a proof after the claim expiry, and charges the offerer's account. | The payer's account may be empty by then. An earlier honest relay is then charged and not repaid, so the loss moves to a node that has kept its disk. |
+| A wiped relay may postpone the claim expiry. | Any relay can say that it is wiped, and the payee may still return a day too late. |
+
+The general form: suppose that a payee is paid while it reaches only its relay, and that the two may also refund that lock without a third node. Then only those two know the outcome, whatever the messages are.
+With one disk lost and the other node away, the upstream lock must wait for ever or be decided wrongly in one of the two cases. So a design can only make the payment wait for a third node, or give up the payee's timeout.
+No second reader has tried to refute that, so the case stays a known issue.
+
 ## Split payments
 
 A saved payer first had the receipt of only one part, so the relay of another stayed unpaid. The receipt's message now carries the signatures of the other parts, which the payee stores once all are countersigned.

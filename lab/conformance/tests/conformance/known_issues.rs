@@ -2,6 +2,7 @@
 //! passes only while its limit or bug exists.
 
 mod lost_disks;
+mod lost_settlement;
 mod recovered_locks;
 
 use meshpay_conformance::{DAY, DEPOSIT, Forgery, Kind, Setup, Status, TIMEOUT, World};
