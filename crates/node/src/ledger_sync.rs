@@ -423,15 +423,15 @@ impl LedgerSync {
         self.schedule_forwarding(now);
     }
 
-    /// Notes that a gateway has rejected a sync, while the pinned key has certified no known gateway. That key is
-    /// probably mistyped, unless it has signed something for this wallet.
+    /// Notes that a sync could not be sealed for the pinned key, or was rejected by a gateway that this key has not
+    /// certified. The key is probably mistyped, unless it has signed something for this wallet.
     pub fn report_unconfirmed_key(&mut self, engine: &Engine) {
         let is_confirmed = self.viewed_at.is_some()
             || engine.get_certification().1.is_some()
             || engine.iter_channels().next().is_some();
         if let Some(key) = engine.get_ledger_key().filter(|_| !is_confirmed) {
             self.mismatch = Some(format!(
-                "a gateway's ledger rejects this wallet's requests, so the ledger key {key} may be mistyped. \
+                "no request reaches the ledger through a gateway, so the ledger key {key} may be mistyped. \
                  Compare it with the `Ledger key` of a kiosk. To correct it, set `ledger_key` in config.toml \
                  and restart the node"
             ));

@@ -174,6 +174,8 @@ impl Requester {
     ) -> Option<RequesterAction> {
         let signed = sync.start_forwarded_sync(engine, enrollment, now);
         let Some((request, listings)) = engine.seal_request(&signed) else {
+            // Half of all mistyped keys are no curve points.
+            sync.report_unconfirmed_key(engine);
             sync.abandon_forwarded_sync(now, true);
             return None;
         };

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use meshpay_node::api::{ApiError, CloseMode, Request, Response};
-use meshpay_protocol::Amount;
 use meshpay_protocol::ledger::RefillRefusal;
+use meshpay_protocol::{Amount, NodeKey};
 use meshpay_testnet::{DEPOSIT_CENTS, DiskState, NodeIndex, Setup, TestNetwork, expect_response};
 
 use crate::known_issues::get_channel;
@@ -134,12 +134,15 @@ fn backup_does_not_repeat_a_refused_refill() {
 
 #[test]
 fn newcomer_with_a_wrong_ledger_key_gets_a_warning() {
-    let [control, actual] = [false, true].map(|is_key_wrong| {
+    // A mistyped key can be a curve point or not.
+    let results = [None, Some(true), Some(false)].map(|is_wrong_key_valid| {
         let mut network = Setup::create(4, &[[1, 2], [2, 3]]).start();
         fund_account(&mut network, PHONE, 5000);
         let mut disk = network.copy_disk(PHONE);
-        if is_key_wrong {
-            disk.channel_list.ledger_key = Some(network.get_info(GATEWAY).key);
+        if let Some(is_valid) = is_wrong_key_valid {
+            let mut keys = (1..=u8::MAX).map(|byte| NodeKey([byte; 32]));
+            disk.channel_list.ledger_key = keys.find(|key| key.is_valid() == is_valid);
+            assert!(disk.channel_list.ledger_key.is_some());
         }
         disk.channel_list.credential = None;
         disk.store = Default::default();
@@ -152,8 +155,7 @@ fn newcomer_with_a_wrong_ledger_key_gets_a_warning() {
         let has_warning = info.queued_rejection.or(info.ledger_mismatch).is_some();
         is_queued && count_proposals(&mut network) == 1 && !has_warning
     });
-    assert!(!control);
-    assert!(!actual, "the request is queued without a warning");
+    assert_eq!(results, [false; 3], "the request is queued without a warning");
 }
 
 #[test]
@@ -279,8 +281,10 @@ fn channel_to_the_gateway_opens_in_the_window_that_delivers_its_proposal() {
     let mut network = Setup::create(4, &[[1, 2], [2, 3]]).start();
     fund_account(&mut network, PHONE, 5000);
     run_window(&mut network);
-    queue_proposal(&mut network, GATEWAY, 4000);
     open_window(&mut network, GATEWAY);
+    let request = build_proposal(&mut network, GATEWAY, [4000, 0]);
+    network.send_request(PHONE, request).unwrap();
+    // The gateway's next regular sync is 115 s away.
     network.advance_time(MINUTE);
     assert_eq!(network.list_channels(PHONE).len(), 1);
 }
