@@ -41,6 +41,8 @@ The copy narrows the case: an exposed hub used to trust the funder again once it
 
 - No round trip and no commit. A forward grows by 109 bytes on its first channel, and by 87 for each other lock that is open on the hub channel. A unit test asserts both.
 - A channel holds about one settled forward for each funder with an unredeemed payment there, which each of its commits and resumes carries.
+- One day of a scattered town of another generator, with 420 prepared nodes, ran on one build with and without `NoVoucherBackup`. The counter payments within 5 s went from 72.3% to 72.2%, the remote ones from 21.3% to 21.0%, and the payments' bytes rose by 0.1%.
+  That is one run each. It had 109 payments through hubs, and at most 12 funders paid one vendor, so it does not show whether a large town reaches 128 backups.
 - The wire version is 6, since a node of 0.5 cannot decode such a lock and its channel would stall. Nodes of 0.5 and of this release form no link.
 
 ## Tests
@@ -48,5 +50,6 @@ The copy narrows the case: an exposed hub used to trust the funder again once it
 - `hub_backups.rs` in `lab/conformance`, with a disk loss at every sixth step of overlapping payments, and in `tests/wallet/recovery` on real processes.
 - The models `hub-backup*` and `hub-replaced-backup` find `NoVoucherBackup`, `DropListedProof` and `NoBackupWait`.
 - `hub-absence` no longer finds `NoHubFiling`: its hub resumes at once, and now has the voucher. `hub-absence-after-payment` finds it.
+- The new models take about 100 s of CPU time.
 - The checker no longer excuses a hub's loss by an absent funder, and the load audit no longer by two lost disks.
 - The fault search passed 200 seeds from 6,000,000,000 and 100 from 7,000,000,000, with 5,774 disk losses and 976 saved hub payments.
