@@ -217,7 +217,12 @@ interface Channel {
   coded_explanation: Message;
   proposal: Proposal | null;
   own_deposit_cents: number;
-  refill: { status: "queued" | "refused"; explanation: string; coded_explanation: Message } | null;
+  refill: {
+    status: "queued" | "refused";
+    amount_cents: number | null;
+    explanation: string;
+    coded_explanation: Message;
+  } | null;
   own_balance_cents: number;
   peer_balance_cents: number;
   reserved_cents: number;
