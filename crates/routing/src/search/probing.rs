@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant};
+use meshpay_base::{Address, Instant, Rate, TokenBucket};
 use meshpay_protocol::{Amount, Hop};
 
 use super::step::{Route, SearchContext};
@@ -16,6 +16,11 @@ use crate::{Output, ProbeRequest, ProbeTerms};
 const PROBE_TIMEOUT_MARGIN: Duration = Duration::from_millis(300);
 /// How long a confirmation is used, and how long a route is not probed again.
 const PROBE_LIFETIME: Duration = Duration::from_secs(5);
+/// The probes for balances of a search that no customer waits for. Each refusal leads to a probe of another
+/// route, and a town has more routes than a day has round trips.
+const SURVEY_RATE: Rate = Rate { token_interval: Duration::from_secs(20), burst_token_count: 48 };
+/// The routes whose probes a search remembers. Each unanswered one adds work to every step.
+const MAX_ENTRY_COUNT: usize = 64;
 
 pub struct SentProbe {
     pub route: Route,
@@ -38,6 +43,7 @@ pub struct Probes {
     /// The newest probe of each route, oldest first.
     entries: Vec<SentProbe>,
     sent_count: usize,
+    survey_bucket: TokenBucket,
 }
 
 impl Probes {
@@ -50,6 +56,17 @@ impl Probes {
             size_of_val(probe) + size_of_val(&probe.route[..]) + size_of_val(&probe.hops[..])
         };
         self.entries.iter().map(get_size).sum()
+    }
+
+    /// Returns whether the search may send `probe_count` probes for balances now, and counts them.
+    pub fn admit_surveys(&mut self, step: &SearchContext<'_>, probe_count: usize) -> bool {
+        step.schedule.is_interactive
+            || self.survey_bucket.try_consume(step.now, SURVEY_RATE, probe_count)
+    }
+
+    /// Returns when the refused probes for balances are admitted.
+    pub fn get_survey_time(&self) -> Instant {
+        self.survey_bucket.get_ready_time(SURVEY_RATE)
     }
 
     /// Tests whether `hops`, with the one-way `delay`, can carry `amount`. Without an amount, each
@@ -72,6 +89,9 @@ impl Probes {
         self.entries.retain(|probe| {
             probe.route != route && (probe.is_current(now) || probe.round_trip.is_none())
         });
+        if self.entries.len() >= MAX_ENTRY_COUNT {
+            self.entries.remove(0);
+        }
         let overdue_at = now + 2 * delay + PROBE_TIMEOUT_MARGIN;
         self.entries.push(SentProbe { route, hops, sent_at: now, overdue_at, round_trip: None });
         self.sent_count += 1;

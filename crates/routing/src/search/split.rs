@@ -444,7 +444,11 @@ impl Split {
                 .is_some_and(|since| step.now - since >= step.schedule.get_stall_delay());
             unreported.retain(|route, _| is_stalled && !probes.has_route(route));
         }
-        if !unreported.is_empty() {
+        if !unreported.is_empty() && !probes.admit_surveys(step, unreported.len()) {
+            step.schedule_wake(
+                probes.get_survey_time().max(step.now + step.schedule.replan_interval),
+            );
+        } else if !unreported.is_empty() {
             let backoff = (step.now - *self.silent_since.get_or_insert(step.now)) / 8;
             for (route, part) in unreported {
                 let delay = plan.get_live_delay(&plan.find_route(&route)) + backoff;

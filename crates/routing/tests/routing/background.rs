@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshpay_routing::RouterOptions;
 
 use crate::network::Network;
-use crate::towns::{create_network, create_town};
+use crate::towns::{BALANCE_CENTS, create_network, create_town};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -44,4 +44,23 @@ fn search_without_a_route_looks_again_less_often_as_the_hours_pass() {
     let payment = network.pay_address(0, 3, 86_400);
     assert!(payment.duration >= 12 * HOUR, "{payment:?}");
     assert!(network.timeout_counts[&0] < 800, "{:?}", network.timeout_counts);
+}
+
+/// Node 24 needs both of its channels. Some probes to node 25 are lost, and the others are refused.
+#[test]
+fn split_toward_an_absent_payee_probes_at_a_bounded_rate() {
+    let mut pairs = vec![[24, 0], [24, 1]];
+    for middle in 2..20 {
+        pairs.extend([0, 1, 20, 21, 22, 23].map(|kiosk| [kiosk, middle]));
+    }
+    pairs.extend((20..24).map(|kiosk| [kiosk, 25]));
+    let mut network = create_network(24, &pairs, RouterOptions::default());
+    network.run_before_storm();
+    let hints = network.get_hints(25, None);
+    network.mesh.silent_nodes.insert(20);
+    network.mesh.flat_nodes.extend([21, 25]);
+    let payment = network.run_payment([24, 25], &hints, BALANCE_CENTS * 3 / 2, 2 * HOUR, false);
+    assert!(payment.duration >= HOUR, "{payment:?}");
+    let max_count = 64 + payment.duration.as_secs() as usize / 20;
+    assert!((48..=max_count).contains(&payment.probe_count), "{payment:?}");
 }

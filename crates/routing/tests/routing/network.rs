@@ -110,6 +110,7 @@ pub struct Payment {
     pub result: Option<Result<Vec<usize>, FailureReason>>,
     pub duration: Duration,
     pub attempt_count: usize,
+    pub probe_count: usize,
     pub first_attempt_delay: Option<Duration>,
     /// The route and the cents of each part, if the payment is split.
     pub parts: Vec<(Vec<usize>, u64)>,
@@ -454,6 +455,7 @@ impl Network {
                     );
                 }
                 Output::Probe(request) => {
+                    self.payment.probe_count += 1;
                     let target = get_node(request.route[0].node);
                     let result = ProbeResult {
                         request,
