@@ -21,7 +21,7 @@ use crate::clock::Clock;
 use crate::control::{self, Assignment, Progress, Refusal, Request, call_worker};
 use crate::internet::Internet;
 use crate::services::{Emulator, Ledger};
-use crate::worker::{Directories, Worker, lock_directory, remove_path};
+use crate::worker::{Directories, PreparationTimes, Worker, lock_directory, remove_path};
 
 const HUB_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The time that `Start` has to reach every process.
@@ -308,11 +308,15 @@ impl Cluster {
         }
     }
 
-    /// Waits for time 0. Shortly before it, clients save the payees' addresses again, which by then
-    /// hold routes; at time 0 the ledger becomes unreachable.
+    /// Waits for time 0. Before the preparations and shortly before time 0, clients save the payees'
+    /// addresses again, which by then hold routes; at time 0 the ledger becomes unreachable.
     pub async fn start_storm(&mut self) -> Result<()> {
         let pre_storm_us = self.scenario.settings.pre_storm_us;
         if pre_storm_us > 0 {
+            if !self.scenario.past_purchases.is_empty() {
+                self.clock.sleep_until(PreparationTimes::compute(&self.scenario).addresses).await;
+                self.workers.exchange_addresses().await?;
+            }
             self.clock.sleep_until(Time(0).subtract_us(pre_storm_us / 20)).await;
             self.workers.exchange_addresses().await?;
         }

@@ -36,6 +36,7 @@ use tokio::task::JoinSet;
 use self::log::{Line, Log};
 use self::node::Node;
 pub(crate) use self::node::remove_path;
+pub(crate) use self::preparation::PreparationTimes;
 use self::run::Run;
 use self::run_directory::{check_run_directory, reset_run_directory};
 use crate::child::compute_node_niceness;

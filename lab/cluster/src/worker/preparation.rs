@@ -8,7 +8,7 @@ use meshpay_emulator::process::compute_join_interval_us;
 use meshpay_history::Time;
 use meshpay_runner::list_past_purchases;
 use meshpay_runtime::model::{PastPurchase, PrepareRequest, ReservationPhase, ReservationRequest};
-use meshpay_scenario::{NodeId, Scenario};
+use meshpay_scenario::{NodeId, SECOND_US, Scenario};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -16,13 +16,25 @@ use super::{Run, Site};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Returns when `payer` prepares. As in the simulator, every node has its links by then. The payers
-/// follow each other as they joined, within an eighth of the pre-storm period.
-fn compute_preparation_time(scenario: &Scenario, payer: NodeId) -> Time {
-    let (node_count, pre_storm_us) = (scenario.nodes.len() as u64, scenario.settings.pre_storm_us);
-    let join_interval_us = compute_join_interval_us(scenario);
-    let offset_us = u64::from(payer) * join_interval_us.min(pre_storm_us / 8 / node_count);
-    Time(0).subtract_us(pre_storm_us).add_us(node_count * join_interval_us + offset_us)
+/// The longest time between two steps of [`PreparationTimes`].
+const MAX_STEP_US: u64 = 2 * SECOND_US;
+
+/// When the wallets of a scenario prepare. As in the simulator, the payees' addresses are from after the last
+/// node has joined, and all payers start at once (`journal/bugs/staggered-preparation.md`).
+pub(crate) struct PreparationTimes {
+    /// When the coordinator gives the payees' addresses to the clients.
+    pub addresses: Time,
+    requests: Time,
+}
+
+impl PreparationTimes {
+    pub fn compute(scenario: &Scenario) -> Self {
+        let pre_storm_us = scenario.settings.pre_storm_us;
+        let joins_us = scenario.nodes.len() as u64 * compute_join_interval_us(scenario);
+        let step_us = MAX_STEP_US.min(pre_storm_us / 12);
+        let addresses = Time(0).subtract_us(pre_storm_us).add_us(joins_us + step_us);
+        Self { addresses, requests: addresses.add_us(step_us) }
+    }
 }
 
 impl Site {
@@ -59,10 +71,13 @@ impl Site {
 }
 
 impl Run {
-    pub(super) fn spawn_preparations(self: &Arc<Self>, tasks: &mut JoinSet<()>) {
-        let state = self.log.lock_state();
-        let find_address = |payee| state.addresses.get(&payee).cloned();
-        for (payer, purchases) in list_past_purchases(&self.scenario, find_address) {
+    pub(super) async fn prepare_wallets(self: Arc<Self>) {
+        self.clock.sleep_until(PreparationTimes::compute(&self.scenario).requests).await;
+        let addresses = self.log.lock_state().addresses.clone();
+        let mut tasks = JoinSet::new();
+        for (payer, purchases) in
+            list_past_purchases(&self.scenario, |payee| addresses.get(&payee).cloned())
+        {
             let purchases = purchases
                 .into_iter()
                 .map(|it| PastPurchase { payee: it.payee, amount_cents: it.amount.0 });
@@ -71,14 +86,12 @@ impl Run {
                 tasks.spawn(self.clone().prepare_wallet(payer, request));
             }
         }
+        tasks.join_all().await;
     }
 
     /// Makes `request` once `payer` has an internet link.
     async fn prepare_wallet(self: Arc<Self>, payer: NodeId, request: PrepareRequest) {
         let client = &self.nodes[&payer].client;
-        self.clock.sleep_until(compute_preparation_time(&self.scenario, payer)).await;
-        // A search that precedes the first routing tables fails, and is repeated seconds later.
-        sleep(POLL_INTERVAL).await;
         while self.clock.get_time() < Time(0) {
             if client.get_info().await.is_ok_and(|info| info.statistics.link_count > 0)
                 && client.prepare_for_outage(&request).await.is_ok()
@@ -92,18 +105,18 @@ impl Run {
 
 #[cfg(test)]
 mod tests {
-    use meshpay_scenario::{Node, NodeKind, SECOND_US, Settings};
+    use meshpay_scenario::{Node, NodeKind, Settings};
 
     use super::*;
 
     #[test]
-    fn payers_prepare_after_the_last_node_has_joined() {
-        for (pre_storm_s, expected_times_s) in [(600, [-576.0, -552.004]), (24, [-12.0, -9.0005])] {
+    fn addresses_and_then_all_preparations_follow_the_last_join() {
+        for (pre_storm_s, expected_times_s) in [(600, [-574.0, -572.0]), (12, [-5.0, -4.0])] {
             let mut settings = Settings::new("large", SECOND_US);
             settings.pre_storm_us = pre_storm_s * SECOND_US;
             let scenario = Scenario::new(settings, vec![Node::new(NodeKind::Phone); 6000]);
-            let times = [0, 5999].map(|payer| compute_preparation_time(&scenario, payer));
-            assert_eq!(times.map(Time::to_seconds), expected_times_s);
+            let PreparationTimes { addresses, requests } = PreparationTimes::compute(&scenario);
+            assert_eq!([addresses, requests].map(Time::to_seconds), expected_times_s);
         }
     }
 }

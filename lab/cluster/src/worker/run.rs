@@ -89,7 +89,7 @@ impl Run {
         if run.assignment.has_clients {
             run.spawn_payers(tasks, crash_time);
             run.spawn_payees(tasks);
-            run.spawn_preparations(tasks);
+            tasks.spawn(run.clone().prepare_wallets());
         }
         tasks.spawn(run.clone().sample_nodes());
         tasks.spawn(run.clone().renew_heartbeat());
