@@ -106,3 +106,18 @@ fn on_slow_links_only_a_lasting_partition_opens_reservations_at_strangers() {
     });
     assert_eq!(Vec::from_iter(has_reserved), [false, false, false, false, true]);
 }
+
+#[test]
+fn in_a_partition_an_uninformed_wallet_opens_six_reservations_at_a_time_and_another_three() {
+    let count_openings = |mut wallet: Wallet| {
+        wallet.policy.record_coverage(wallet.get_times(), wallet.coverage);
+        let record = &mut wallet.policy.record;
+        for index in 1..=8 {
+            record.directory.merge_advert(START, &record.history, create_advert(index, 50, &[]));
+        }
+        wallet.policy.run_plan(Instant(0), &wallet.get_funds()).len()
+    };
+    let wallets =
+        [Wallet::new, Wallet::new_informed].map(|new| new(100_000, Coverage::Partitioned));
+    assert_eq!(wallets.map(count_openings), [6, 3]);
+}
