@@ -28,3 +28,9 @@ One retry never slowed down. A refusal at a lower priority reset the count of at
 | A relay doubles the interval of its requests for one reservation, from half an hour to 8 hours. | 7 requests on the first day instead of 48. |
 
 Together, that `storm` has 82.0% on time at the counter and 81.9% remotely, against 81.5 and 81.1, which is noise.
+
+## Later days
+
+`storm --seed 302` at 315 nodes ran for five days and its drain, and kept every promise. On days 2 and 3 its wallets started about 900 searches a day, so the work does not grow.
+A sixth of them opened, and those paid about 200 payments on these two days. Wallets without a kiosk channel start 96% of the searches.
+A third of all fail because the first phone is asleep. After a refusal at the high priority, a wallet also tries each other hub behind the same relay, mostly without a lock. Both stay, since such searches are also the ones that succeed.

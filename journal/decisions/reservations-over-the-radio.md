@@ -36,6 +36,17 @@ Over its first 1,500 s:
 I expected the last row to be the principled form of the limit. It left the payees that the user had paid once at 44.00, since one purchase is then half of the evidence.
 **The limit and the rule against hubs were kept only for a wallet with no preparation and fewer than eight purchases,** so that the forecast takes over once it has data. Eight was not tuned.
 
+Whole runs then chose between the last two settings. The figures of 0.4 and 0.5 in the first column are from earlier measurements.
+
+| design | that town, 3,000 s | `scattered --seed 811`, 315 nodes | its funding locks; MB an hour from the median phone |
+| --- | --- | --- | --- |
+| 0.4 | 27.9 | | |
+| 0.5 | 22.5; 75.6 | 6.3; 45.3 | 4,687; 3.40 |
+| three openings at a time, and 10 s of wait for a queue | 26.5; 75.4 | 8.9; 45.2 | 3,882; 3.29 |
+| **six openings, and no wait (kept for such a wallet)** | 28.1; 75.2 | 9.1; 45.7 | 4,475; 3.43 |
+
+So the first town is level with 0.4 again, and not measurably above it. A prepared scattered town of the other generator has 72.5; 20.9 over a day, against 72.2; 20.5, with the third row's settings.
+
 ## Slow links
 
 Over slow links a wallet now opens only what its own purchases have shown to be useful: a top-up of a reservation that is half spent, or a first one after two recent purchases at a payee.
@@ -43,8 +54,27 @@ A partition of 10 minutes lifts that, because only vouchers are on time in a sca
 
 | `bluetooth --crowded --past-purchases` | 0.5 | nothing opens | one opening at a time, at past payees | **kept** |
 | --- | --- | --- | --- | --- |
-| seed 301, 1,260 nodes, 900 s | 36.6; 46.3 | 38.1; 55.7 | remotely 48.3 | |
+| seed 301, 1,260 nodes, 900 s | 34.1; 46.0 | 38.1; 55.7 | remotely 48.3 | 36.7; 52.0 |
 | seed 302 | 38.4; 64.3 | 38.4; 73.0 | | 39.0; 74.0 |
+| seed 303 | | | | 43.1; 76.0 |
 | seed 304, 420 nodes, 4 hours | 33.4; 73.9 | | | 34.8; 75.5 |
 
+The three short towns average 39.6; 67.3, where 0.4 had 31.5; 63.8 and 0.5 had 38.0; 60.1. The two middle columns and 0.5's run of seed 302 used another seed of the simulator.
 In the 4 hours, the searches during the outage fell from 1,865 to 274, and the median phone's bytes by a fifth.
+
+## What stands in the way
+
+In the half-connected town, of the first 1,123 purchases with the kept settings:
+
+| the payer's state at the purchase | percent |
+| --- | --- |
+| an open reservation covers it; one is too small | 16; 2 |
+| its funding lock is under way, for a median of 51 s by then | 30 |
+| it has never heard of the vendor | 24 |
+| its search has offered no lock yet | 12 |
+| it knows the vendor, but the plan has opened nothing, or that has failed | 13 |
+
+A carried lock takes longer than a customer's walk to the counter. A tenth of the searches wait about 2 minutes for their first lock, probably for a probe's confirmation; a shorter wait was not tried.
+
+On crowded Bluetooth the counter's target of 45% is missed. Reservations pay 15% on time, and a quarter of the purchases of seed 301 were late in queues on 0.5.
+More vouchers need more room: half of the preparation's refusals come from the vendors' own channels, and the median reservation holds about one typical purchase.
