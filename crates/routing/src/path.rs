@@ -207,8 +207,22 @@ impl PathFinder {
         Self { adjacency, source, target, max_hop_count, distances }
     }
 
+    /// Iterates over the hops from the source.
+    pub fn iter_first_hops(&self) -> impl Iterator<Item = Hop> {
+        let hops = self.adjacency.get_hops(self.source).iter();
+        hops.map(|hop| Hop { edge: hop.edge.into(), side: hop.side.into() })
+    }
+
+    /// Iterates over the hops into the target.
+    pub fn iter_last_hops(&self) -> impl Iterator<Item = Hop> {
+        let hops = self.adjacency.get_hops(self.target).iter();
+        hops.map(|hop| Hop { edge: hop.edge.into(), side: usize::from(1 - hop.side) })
+    }
+
     /// The cheapest path, in sending order. `graph` must be the one that `self` was created for.
     pub fn find_path(&self, graph: &Graph, costs: &Costs) -> Option<Vec<Hop>> {
+        // Otherwise a target that cannot be reached makes the search visit the whole graph.
+        self.iter_last_hops().find(|hop| costs[hop.edge][hop.side] != BLOCKED)?;
         let max_hop_count = usize::from(self.max_hop_count);
         let may_improve_target = |layer: &[Label], hop_count: usize, vertex: usize| {
             hop_count + usize::from(self.distances[vertex]) <= max_hop_count

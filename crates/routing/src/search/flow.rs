@@ -68,6 +68,13 @@ impl Flow {
         if get_rank(&shortest) > get_rank(&widest) { shortest } else { widest }
     }
 
+    /// As [`Self::compute`], if the parts carry the whole amount.
+    pub fn compute_complete(division: &Division<'_>, capacities: &Capacities) -> Option<Self> {
+        (division.plan.compute_flow_bound(capacities) >= division.amount)
+            .then(|| Self::compute(division, capacities))
+            .filter(|flow| flow.sum_amounts() >= division.amount)
+    }
+
     pub fn sum_amounts(&self) -> Amount {
         self.parts.iter().map(|part| part.amount).sum()
     }

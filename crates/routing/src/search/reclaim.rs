@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use meshpay_base::Instant;
-use meshpay_protocol::{Amount, ReservationId};
+use meshpay_protocol::ReservationId;
 
 use super::flow::{Flow, add_loads};
 use super::plan::Plan;
@@ -66,14 +66,13 @@ impl Candidates {
     }
 }
 
-/// Returns a flow of `amount` that needs few of `candidates`, and rather the first ones.
-/// `compute_flow` divides `amount` as if the given reservations were closed.
+/// Returns a flow that needs few of `candidates`, and rather the first ones. `compute_flow` divides
+/// the whole amount, if it can, as if the given reservations were closed.
 pub fn select_closes(
     step: &SearchContext<'_>,
     plan: &Plan,
     candidates: &[&Reclaimable],
-    amount: Amount,
-    compute_flow: impl Fn(&[&Reclaimable]) -> Flow,
+    compute_flow: impl Fn(&[&Reclaimable]) -> Option<Flow>,
 ) -> Option<FundedFlow> {
     // The close of a hub channel also removes a first hop, so a longer prefix may carry less.
     let is_hub = |it: &&Reclaimable| step.iter_hubs().any(|hub| hub.id == it.id);
@@ -81,9 +80,8 @@ pub fn select_closes(
     let mut counts = (0..=candidates.len())
         .filter(|&count| count == 0 || count.is_power_of_two() || count >= first_hub_index);
     counts.find_map(|count| {
-        let flow = compute_flow(&candidates[..count]);
-        let closes = (flow.sum_amounts() >= amount)
-            .then(|| list_needed_closes(step, plan, &flow, &candidates[..count]))?;
+        let flow = compute_flow(&candidates[..count])?;
+        let closes = list_needed_closes(step, plan, &flow, &candidates[..count]);
         Some(FundedFlow { flow, closes })
     })
 }

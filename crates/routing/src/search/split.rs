@@ -378,35 +378,53 @@ impl Split {
         estimate: Estimate,
         closes: &[&Reclaimable],
     ) -> Flow {
-        let (graph, payer) = (&plan.graph, step.get_payer());
+        let balances = self.estimate_balances(plan, estimate);
+        let capacities = self.compute_capacities(step, plan, (balances, estimate), closes);
+        let division = Division { step, plan, open_parts: &self.open_parts, amount, closes };
+        Flow::compute(&division, &capacities)
+    }
+
+    /// The balance of each hop by its report, or else by `estimate`.
+    fn estimate_balances(&self, plan: &Plan, estimate: Estimate) -> Capacities {
         let estimate_edge =
             |edge: &Edge| [estimate.get_balance(edge, 0), estimate.get_balance(edge, 1)];
-        let mut capacities = Capacities::from_iter(graph.get_edges().iter().map(estimate_edge));
-        // Only these few hops can differ from the estimate.
-        let mut hops = BTreeSet::from_iter(self.reported.keys().copied());
+        let mut balances = Capacities::from_iter(plan.graph.get_edges().iter().map(estimate_edge));
+        for (&[from, to], &balance) in &self.reported {
+            if let Some((edge, side)) = plan.graph.find_edge(from, to) {
+                balances[edge][side] = balance;
+            }
+        }
+        balances
+    }
+
+    /// What each hop can carry for further parts after `closes`, given the result of [`Self::estimate_balances`].
+    fn compute_capacities(
+        &self,
+        step: &SearchContext<'_>,
+        plan: &Plan,
+        (mut capacities, estimate): (Capacities, Estimate),
+        closes: &[&Reclaimable],
+    ) -> Capacities {
+        let (graph, payer) = (&plan.graph, step.get_payer());
+        // Only these few hops can differ from their balances.
+        let mut hops = BTreeSet::from_iter(graph.iter_peers(payer).map(|peer| [payer, peer]));
         hops.extend(closes.iter().flat_map(|close| close.returned.keys()));
         hops.extend(step.find_batch().into_iter().flat_map(|batch| batch.loads.keys()));
         for part in &self.open_parts {
             hops.extend(iter_hops(payer, &part.get_route()));
         }
-        hops.extend(graph.iter_peers(payer).map(|peer| [payer, peer]));
         for hop in hops {
             let Some((edge, side)) = graph.find_edge(hop[0], hop[1]) else { continue };
             let capacity = &mut capacities[edge][side];
             if hop[0] == payer {
                 *capacity = step.deduct_batch_load(hop, step.sum_budgets(hop[1], closes));
-                continue;
+            } else if !matches!(estimate, Estimate::Zero) || self.reported.contains_key(&hop) {
+                let balance = capacity.saturating_add(sum_returned(closes.iter().copied(), hop));
+                *capacity =
+                    step.deduct_batch_load(hop, balance).saturating_sub(self.sum_locked(hop));
             }
-            let balance = match (self.reported.get(&hop), estimate) {
-                (Some(&balance), _) => balance,
-                (None, Estimate::Zero) => continue,
-                (None, _) => *capacity,
-            };
-            let balance = balance.saturating_add(sum_returned(closes.iter().copied(), hop));
-            *capacity = step.deduct_batch_load(hop, balance).saturating_sub(self.sum_locked(hop));
         }
-        let division = Division { step, plan, open_parts: &self.open_parts, amount, closes };
-        Flow::compute(&division, &capacities)
+        capacities
     }
 
     /// Probes those of `parts` that have a hop without a report. Returns whether there is any.

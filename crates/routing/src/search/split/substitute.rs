@@ -6,7 +6,7 @@ use meshpay_protocol::{Amount, FailureReason};
 use super::{Estimate, Purpose, Split, ask_for_routes, diagnose_direct_part};
 use crate::Output;
 use crate::fees::Part;
-use crate::search::flow::Flow;
+use crate::search::flow::{Division, Flow};
 use crate::search::knowledge::SearchCache;
 use crate::search::plan::Plan;
 use crate::search::reclaim::{
@@ -56,8 +56,13 @@ impl Split {
         }
         let may_free_routes_suffice = !unreported.is_empty();
         let select = |reservations: &[&Reclaimable], estimate| {
-            select_closes(step, plan, reservations, amount, |closes| {
-                self.compute_flow(step, plan, amount, estimate, closes)
+            let balances = self.estimate_balances(plan, estimate);
+            select_closes(step, plan, reservations, |closes| {
+                let capacities =
+                    self.compute_capacities(step, plan, (balances.clone(), estimate), closes);
+                let division =
+                    Division { step, plan, open_parts: &self.open_parts, amount, closes };
+                Flow::compute_complete(&division, &capacities)
             })
         };
         let all = candidates.list_all();
