@@ -154,6 +154,7 @@ pub struct Arrival {
     pub priority: Priority,
     /// That link, which a sender cannot choose freely as it can its address.
     pub link: Option<LinkId>,
+    pub(crate) is_urgent: bool,
     pub(crate) progress: Progress,
     pub(crate) spread: Spread,
     /// Present if bundles exist.

@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use meshpay_base::{Instant, LinkId, Rate, TokenBucket};
+use rand::RngExt;
 
 use crate::borders::{Borders, MAX_BORDER_HOP_COUNT};
 use crate::handshake::Authentication;
@@ -91,6 +92,7 @@ impl Gradient {
         &mut self,
         now: Instant,
         links: &LinkTable,
+        rng: &mut impl RngExt,
         is_avoided: impl Fn(KioskId) -> bool,
     ) {
         self.hold_downs.retain(|(_, until)| *until > now);
@@ -114,11 +116,23 @@ impl Gradient {
         let hold_down =
             links.get_radio_rtt().map_or(DEFAULT_HOLD_DOWN, |rtt| rtt * HOLD_DOWN_RTT_COUNT);
         for old in std::mem::replace(&mut self.routes, selected).into_iter().flatten() {
-            let is_kept = self.iter_routes().any(|route| {
+            let kept = self.iter_routes().find(|route| {
                 route.offer.kiosk == old.offer.kiosk && route.offer.hop_count <= old.offer.hop_count
             });
-            if !is_kept && self.hold_downs.len() < MAX_HOLD_DOWN_COUNT {
-                self.hold_downs.push((old.offer, now + hold_down));
+            let entry = match kept {
+                None => (old.offer, now + hold_down),
+                // Two neighbors with distrusted routes of one length switch to each other at once, and back.
+                // So a phone that has switched back takes no longer route for a random time.
+                Some(new)
+                    if new.offer.hop_count < old.offer.hop_count && new.distrust > old.distrust =>
+                {
+                    let offer = Offer { hop_count: new.offer.hop_count - 1, ..new.offer };
+                    (offer, now + hold_down.mul_f32(rng.random_range(0.0..2.0)))
+                }
+                Some(_) => continue,
+            };
+            if self.hold_downs.len() < MAX_HOLD_DOWN_COUNT {
+                self.hold_downs.push(entry);
             }
         }
         let hold_down_end = self.hold_downs.iter().map(|(_, until)| *until).min();

@@ -133,9 +133,10 @@ impl Peers {
         }
     }
 
-    /// Records that the channel peer `address` is a leaf that its home kiosk does not reach.
-    pub fn record_sleep(&mut self, now: Instant, address: Address) {
+    /// Records that the channel peer `address` is a leaf that its home `kiosk` does not reach.
+    pub fn record_sleep(&mut self, now: Instant, address: Address, kiosk: KioskId) {
         if let Some((NodeKind::Phone, location)) = self.channel_peers.get_mut(&address) {
+            location.kiosk = Some(kiosk);
             location.awake_until = Some(now);
         }
     }

@@ -212,27 +212,20 @@ impl Graph {
 
     /// The edges that satisfy `predicate(index, edge)`, with their ends.
     pub fn filter_edges(&self, mut predicate: impl FnMut(usize, &Edge) -> bool) -> Self {
-        // The loops have no branch that depends on the selection, since none could be predicted.
-        let (mut edges, mut edge_count) = (self.edges.clone(), 0);
-        for (index, edge) in self.edges.iter().enumerate() {
-            edges[edge_count] = *edge;
-            edge_count += usize::from(predicate(index, edge));
-        }
-        edges.truncate(edge_count);
+        let is_selected = self.edges.iter().enumerate().map(|(index, edge)| predicate(index, edge));
+        let mut edges = Vec::from_iter(
+            list_set_indices(is_selected).into_iter().map(|index| self.edges[index]),
+        );
         let mut new_indices = vec![0; self.vertices.len()];
         for [low, high] in edges.iter().map(Edge::get_ends) {
             (new_indices[low], new_indices[high]) = (1, 1);
         }
-        let (mut vertices, mut vertex_count) = (self.vertices.clone(), 0);
-        for (vertex, new_index) in self.vertices.iter().zip(&mut new_indices) {
-            vertices[usize::from(vertex_count)] = *vertex;
-            vertex_count += std::mem::replace(new_index, vertex_count);
+        let old_indices = list_set_indices(new_indices.iter().map(|is_end| *is_end == 1));
+        for (new_index, &old_index) in old_indices.iter().enumerate() {
+            new_indices[old_index] = new_index as u16;
         }
-        vertices.truncate(vertex_count.into());
-        vertices.shrink_to_fit();
         renumber_ends(&mut edges, &new_indices);
-        edges.shrink_to_fit();
-        Self { vertices, edges }
+        Self { vertices: old_indices.iter().map(|&index| self.vertices[index]).collect(), edges }
     }
 
     /// The edges with the given indices, with their ends.
@@ -354,6 +347,17 @@ impl Graph {
         update(&mut edge.state);
         (edge.observed_at, edge.changed_at) = (now, now);
     }
+}
+
+/// The positions of the true `flags`. The loop has no branch on a flag, since none could be predicted.
+fn list_set_indices(flags: impl ExactSizeIterator<Item = bool>) -> Vec<usize> {
+    let (mut indices, mut count) = (vec![0; flags.len()], 0);
+    for (index, is_set) in flags.enumerate() {
+        indices[count] = index;
+        count += usize::from(is_set);
+    }
+    indices.truncate(count);
+    indices
 }
 
 fn renumber_ends(edges: &mut [Edge], new_indices: &[u16]) {

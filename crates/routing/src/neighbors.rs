@@ -20,6 +20,9 @@ const FIRST_ROUND_DELAY: Duration = Duration::from_secs(4);
 const KIOSK_ROUND_INTERVAL: Duration = Duration::from_secs(12);
 /// The same where most phones sleep. Few of them relay, so most of what a round brings are renewals.
 const SLEEP_KIOSK_ROUND_INTERVAL: Duration = Duration::from_secs(40);
+/// There it is this long instead, until the kiosk has seen this many balance changes and queries since its last round.
+const QUIET_KIOSK_ROUND_INTERVAL: Duration = Duration::from_secs(160);
+const BUSY_EVENT_COUNT: u32 = 6;
 /// Balances change only with payments, so a kiosk's interval is at least this share of the time since
 /// the last one that it saw, up to the limit. At that interval, reports of phones expire before they spread.
 const IDLE_TIME_PER_ROUND_INTERVAL: u32 = 4;
@@ -53,8 +56,10 @@ pub struct Neighbors {
     round_at: Instant,
     /// When this node last saw a payment or a search.
     active_at: Instant,
-    /// A kiosk's interval while payments are under way.
-    min_interval: Duration,
+    /// The balance changes and queries since the last round.
+    event_count: u32,
+    /// Whether most phones slept and most hubs were live at a kiosk's last round.
+    is_slow: bool,
 }
 
 impl Neighbors {
@@ -66,7 +71,8 @@ impl Neighbors {
             anchor: Anchor::default(),
             round_at: now + shared.add_jitter(FIRST_ROUND_DELAY),
             active_at: now,
-            min_interval: KIOSK_ROUND_INTERVAL,
+            event_count: 0,
+            is_slow: false,
         }
     }
 
@@ -77,8 +83,18 @@ impl Neighbors {
     /// Ends a kiosk's longer intervals, because payments are under way.
     pub fn record_activity(&mut self, shared: &Shared, now: Instant) {
         self.active_at = now;
+        self.event_count = self.event_count.saturating_add(1);
         if shared.config.kind == NodeKind::Kiosk {
-            self.round_at = self.round_at.min(now + self.min_interval * 3 / 2);
+            self.round_at = self.round_at.min(now + self.get_min_interval() * 3 / 2);
+        }
+    }
+
+    /// A kiosk's interval while payments are under way.
+    fn get_min_interval(&self) -> Duration {
+        match self.is_slow {
+            true if self.event_count < BUSY_EVENT_COUNT => QUIET_KIOSK_ROUND_INTERVAL,
+            true => SLEEP_KIOSK_ROUND_INTERVAL,
+            false => KIOSK_ROUND_INTERVAL,
         }
     }
 
@@ -93,15 +109,13 @@ impl Neighbors {
         let is_kiosk = shared.config.kind == NodeKind::Kiosk;
         let interval = if is_kiosk {
             let idle_interval = (now - self.active_at) / IDLE_TIME_PER_ROUND_INTERVAL;
-            let is_slow =
+            self.is_slow =
                 radio.is_sleep_common() && is_mostly_live(shared.table.get_graph(), radio);
-            self.min_interval =
-                if is_slow { SLEEP_KIOSK_ROUND_INTERVAL } else { KIOSK_ROUND_INTERVAL };
-            idle_interval.clamp(self.min_interval, MAX_KIOSK_ROUND_INTERVAL)
+            idle_interval.clamp(self.get_min_interval(), MAX_KIOSK_ROUND_INTERVAL)
         } else {
             PHONE_ROUND_INTERVAL
         };
-        self.round_at = now + shared.add_jitter(interval);
+        (self.round_at, self.event_count) = (now + shared.add_jitter(interval), 0);
         shared.table.publish_own_channels(shared.get_tick(now), radio);
         let kiosks = shared.list_nearby_kiosks(radio);
         if is_kiosk {

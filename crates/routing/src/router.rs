@@ -172,6 +172,13 @@ impl Router {
         self.searches.wake_blocked(now, |_| true);
     }
 
+    /// As [`Self::handle_reachability_changed`], for the node at `address`. A kiosk meets a new neighbor
+    /// every few seconds, so a search that has long waited looks again only for a channel peer or its payee.
+    pub fn handle_reachable_node(&mut self, now: Instant, address: Address) {
+        let is_peer = self.shared.table.get_own_channels().contains_key(&address);
+        self.searches.wake_blocked(now, |search| is_peer || search.is_helped_by_node(now, address));
+    }
+
     /// Handles the payload of another router's [`Output::Send`]. A malformed one changes nothing.
     pub fn handle_message(
         &mut self,

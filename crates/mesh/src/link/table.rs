@@ -664,6 +664,11 @@ impl LinkTable {
         self.notify_matching_children(|_| true);
     }
 
+    /// The same for those on any link but `id`.
+    pub fn notify_children_except(&mut self, id: LinkId) {
+        self.notify_matching_children(|slot| slot.id != id);
+    }
+
     /// The same for the child `address`, if its link is stalled. It gets the message once that recovers.
     pub fn notify_stalled_child(&mut self, address: Address) {
         self.notify_matching_children(|slot| {

@@ -26,7 +26,7 @@ impl Mesh {
     /// when a payment to this node is about to start: the last relay then needs no resolver.
     pub fn expect_payment(&mut self, now: Instant) {
         self.extend_activity(now, INVOICE_ACTIVE_TIME);
-        self.start_probing(now);
+        self.expect_traffic(now, true);
         self.announce_location(now);
     }
 
@@ -54,7 +54,7 @@ impl Mesh {
     /// Makes sure that the answer to this node's own `packet` finds it.
     pub(super) fn prepare_for_answer(&mut self, now: Instant, packet: &Packet) {
         if packet.priority.is_payment() {
-            self.start_probing(now);
+            self.expect_traffic(now, packet.is_urgent);
         }
         if packet.priority < Priority::Upkeep {
             self.extend_activity(now, TRAFFIC_ACTIVE_TIME);
@@ -64,16 +64,16 @@ impl Mesh {
     }
 
     /// Handles a relayed payment message for this node.
-    pub(super) fn record_payment_arrival(&mut self, now: Instant) {
-        self.start_probing(now);
+    pub(super) fn record_payment_arrival(&mut self, now: Instant, is_urgent: bool) {
+        self.expect_traffic(now, is_urgent);
         self.wake(now);
     }
 
-    /// Starts testing the uplink. A phone would otherwise notice its loss only when the driver does,
-    /// and could not receive until then.
-    fn start_probing(&mut self, now: Instant) {
+    /// Prepares a phone for payment messages. With `is_urgent`, it tests its uplink. It would otherwise notice
+    /// a loss only when the driver does, and could not receive until then.
+    fn expect_traffic(&mut self, now: Instant, is_urgent: bool) {
         if let Role::Phone(phone) = &mut self.role {
-            phone.start_probing(now);
+            phone.expect_traffic(now, is_urgent);
         }
     }
 

@@ -30,7 +30,7 @@ impl Mesh {
         let Role::Phone(phone) = &mut self.role else { return };
         let old = phone.gradient.get_home().map(|home| (home.offer.kiosk, home.link));
         let (old_routes, old_offer) = (phone.gradient.get_routes(), phone.get_presumed_home());
-        phone.gradient.select_routes(now, &self.links, |id| {
+        phone.gradient.select_routes(now, &self.links, &mut self.rng, |id| {
             self.deliveries.get_reputation(now, id).is_avoided(now)
         });
         phone.update_presumed_home(now, self.solicitation.get_start(now), &self.links);
@@ -147,7 +147,8 @@ impl Mesh {
     pub(super) fn handle_path_changed(&mut self, now: Instant, link: LinkId) {
         if self.role.get_uplink() == Some(link) {
             self.register_after_change(now);
-            self.links.notify_children();
+            // An uplink that is also a child would return the message, without end.
+            self.links.notify_children_except(link);
         }
     }
 

@@ -7,6 +7,7 @@ use meshpay_base::{Address, Instant, LinkId};
 
 use super::lookup::Step;
 use super::{Mesh, Role, dispatch};
+use crate::delivery::is_awaited;
 use crate::hold::{MAX_HOLD_TIME, REPORT_DELAY};
 use crate::id::KioskId;
 use crate::link::Flow;
@@ -100,7 +101,7 @@ impl Mesh {
         mut packet: Packet,
     ) {
         if let Role::Kiosk(kiosk) = &mut self.role
-            && (packet.is_urgent || packet.priority == Priority::Lock)
+            && is_awaited(&packet)
         {
             kiosk.backbone.record_activity(now);
         }
@@ -207,6 +208,7 @@ impl Mesh {
         let arrival = Arrival {
             locator: packet.source.kiosk.filter(|_| is_named).map(|kiosk| Locator { kiosk }),
             priority: packet.priority,
+            is_urgent: packet.is_urgent,
             link: ingress,
             progress: packet.progress,
             spread: packet.spread,
@@ -256,7 +258,7 @@ impl Mesh {
         if let Some(token) = token {
             self.prove_delivery(now, arrival, token);
             if progress.hop_count > 0 {
-                self.record_payment_arrival(now);
+                self.record_payment_arrival(now, arrival.is_urgent);
             }
         }
     }
@@ -311,6 +313,7 @@ impl Mesh {
         packet: &mut Packet,
     ) -> Option<LinkId> {
         let Role::Phone(phone) = &self.role else { return None };
+        let is_climbing = packet.detour.bridge.is_none() && !packet.progress.is_descending;
         if let Some(bridge) = packet.detour.bridge {
             let link = phone.gradient.find_link(&self.links, bridge.to);
             if link.is_some() && link != ingress {
@@ -320,7 +323,11 @@ impl Mesh {
             packet.detour.route.clear();
             packet.detour.add_failure(bridge);
         }
-        let uplink = self.role.get_uplink();
+        // Two phones that distrust their own nearest kiosks' routes are each other's uplink. The other
+        // has then chosen one of this phone's further routes.
+        let onward_link = (phone.gradient.iter_routes().map(|route| route.link))
+            .find(|link| is_climbing && Some(*link) != ingress);
+        let uplink = onward_link.or(self.role.get_uplink());
         let Some(destination) = packet.destination.address else {
             self.request_pending_route(now);
             return uplink;

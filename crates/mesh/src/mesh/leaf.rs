@@ -74,13 +74,15 @@ impl Mesh {
     /// Takes `packet`, which has waited in vain for the leaf of `binding`, and tells its source.
     pub(super) fn keep_for_leaf(&mut self, now: Instant, binding: Binding, mut packet: Packet) {
         if packet.is_local {
-            self.peers.record_sleep(now, binding.get_phone());
+            self.peers.record_sleep(now, binding.get_phone(), binding.kiosk);
         } else if packet.source.get_alias().is_none()
             && !packet.progress.is_reported
             && !packet.is_excess()
             && matches!(packet.get_control(), None | Some(Control::Announce(..)))
         {
             self.send_control(now, packet.source, Priority::Upkeep, &Control::Departed(binding));
+            // The notice replaces the report, and the leaf will announce its wake itself.
+            packet.progress.is_reported = true;
         }
         self.report_failure_once(now, &mut packet);
         self.store_in_mailbox(now, binding.get_phone(), packet);

@@ -26,7 +26,7 @@ impl Mesh {
         if !self.search.has_route_space(now, phone, sender) {
             return self.statistics.record_drop("registration", DropReason::RateLimit);
         }
-        if !registration.binding.is_authentic() {
+        if !self.is_binding_authentic(now, registration.binding) {
             return self.statistics.record_error(WireError::Unauthenticated);
         }
         if let Some(neighbor) = self.links.get_neighbor_mut(link) {
@@ -45,6 +45,15 @@ impl Mesh {
         self.challenge_neighbor(now, next_link);
         self.links.send_message(next_link, &LinkMessage::Register(registration, peers));
         self.add_registered_route(now, phone, sender);
+    }
+
+    /// Verifies `binding`, unless this kiosk has stored the same one.
+    fn is_binding_authentic(&self, now: Instant, binding: Binding) -> bool {
+        let stored = match &self.role {
+            Role::Kiosk(kiosk) => kiosk.directory.get_binding(now, binding.get_phone()),
+            Role::Phone(_) => None,
+        };
+        stored == Some(binding) || binding.is_authentic()
     }
 
     fn add_registered_route(&mut self, now: Instant, phone: Address, next_hop: Address) {
@@ -145,16 +154,15 @@ impl Mesh {
         let Some(control) = packet.get_control() else {
             return self.statistics.record_error(WireError::Malformed);
         };
+        if let Control::Publish(binding)
+        | Control::Moved(binding)
+        | Control::Located(binding)
+        | Control::Departed(binding) = control
+            && !self.is_binding_authentic(now, binding)
+        {
+            return self.statistics.record_error(WireError::Unauthenticated);
+        }
         match (control, &mut self.role, packet.source.kiosk) {
-            (
-                Control::Publish(binding)
-                | Control::Moved(binding)
-                | Control::Located(binding)
-                | Control::Departed(binding),
-                ..,
-            ) if !binding.is_authentic() => {
-                self.statistics.record_error(WireError::Unauthenticated)
-            }
             (Control::Unreachable { destination, payload_hash }, ..) => {
                 if let Some(sent_at) = self.presence.take_send_time(now, destination, payload_hash)
                 {
@@ -175,7 +183,12 @@ impl Mesh {
                 }
             }
             (Control::Departed(binding), ..) => {
-                dispatch!(self.presence.handle_departure(now, binding))
+                dispatch!(self.presence.handle_departure(now, binding));
+                let destination = binding.get_phone();
+                if binding.is_leaf && self.is_asleep(now, destination) {
+                    self.peers.record_failure(now, destination);
+                    self.events.push_back(Event::Undeliverable { destination });
+                }
             }
             (Control::Announce(announcement, commitment), ..) => {
                 self.handle_announcement(now, packet, announcement, commitment)

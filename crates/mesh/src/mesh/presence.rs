@@ -128,7 +128,7 @@ impl Presence {
         }
         if binding.is_leaf {
             self.suspects.remove(&peer);
-            return context.peers.record_sleep(context.now, peer);
+            return context.peers.record_sleep(context.now, peer, binding.kiosk);
         }
         let mut bucket = self.notice_buckets.get(context.now, &peer).copied().unwrap_or_default();
         let is_believed = bucket.try_consume(context.now, NOTICE_RATE, 1);

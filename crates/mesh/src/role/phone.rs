@@ -24,7 +24,7 @@ use crate::wire::control::{Offer, Registration, SolicitScope};
 /// the square of the kiosks that its home reaches. Few packets come down a host route in a small
 /// component, and a search repairs it.
 const REGISTRATION_INTERVAL: Duration = Duration::from_secs(40);
-/// How long after payment traffic a phone keeps testing its uplink.
+/// How long after urgent payment traffic a phone keeps testing its uplink.
 const PROBING_TIME: Duration = Duration::from_millis(2500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// How long after its boot a phone is not idle. It covers the first announcements and pings.
@@ -73,7 +73,7 @@ pub(crate) struct Phone {
     active_until: Instant,
     /// Until when an idle phone solicits routes.
     check_in_until: Instant,
-    /// Until when the phone expects payment traffic, and so tests its uplink.
+    /// Until when the phone expects payment traffic.
     probe_until: Instant,
     probe_at: Option<Instant>,
     /// When the channel peers are told the home kiosk.
@@ -217,10 +217,12 @@ impl Phone {
         }
     }
 
-    /// Tests the uplink for [`PROBING_TIME`].
-    pub fn start_probing(&mut self, now: Instant) {
+    /// Expects payment traffic for [`PROBING_TIME`], and with `is_urgent` tests the uplink meanwhile.
+    pub fn expect_traffic(&mut self, now: Instant, is_urgent: bool) {
         self.probe_until = now + PROBING_TIME;
-        self.probe_at.get_or_insert(now + PROBE_INTERVAL);
+        if is_urgent {
+            self.probe_at.get_or_insert(now + PROBE_INTERVAL);
+        }
     }
 
     /// Makes the next announcement go to all channel peers, if one of them may take the phone to be asleep.

@@ -2,10 +2,11 @@
 
 use std::cell::Cell;
 
-use meshpay_base::NodeKind;
+use meshpay_base::NodeKind::{Kiosk, Phone};
 use meshpay_mesh::interception::{Control, Received};
+use meshpay_mesh::{Carry, Event, Message};
 
-use crate::network::{Network, get_address, get_key};
+use crate::network::{Network, create_carried_message, create_message, get_address, get_key};
 
 const MINUTE_MS: u64 = 60_000;
 
@@ -30,6 +31,11 @@ fn count_map_changes<const NODE: usize>(message: &Received) -> bool {
         }
         _ => matches!(control, Control::Vicinity(_)),
     })
+}
+
+fn create_urgent_message(destination: usize) -> Message {
+    let carry = Some(Carry { is_urgent: true, ..Carry::default() });
+    Message { carry, ..create_message(destination, b"lock") }
 }
 
 fn has_path(network: &Network, source: usize, target: usize) -> bool {
@@ -75,7 +81,8 @@ fn idle_kiosk_reports_an_outage_after_five_minutes_or_a_counter_payment() {
         network.run_for_ms(MINUTE_MS);
         assert!(has_path(&network, 0, 4));
         if has_payment {
-            assert!(network.is_delivered(1, 3, 1500));
+            network.send(1, create_urgent_message(3));
+            network.run_for_ms(1500);
         } else {
             network.run_for_ms(4 * MINUTE_MS + 2000);
         }
@@ -107,7 +114,7 @@ fn large_map_keeps_a_link_that_returns_and_loses_a_kiosk_that_is_off() {
 #[test]
 fn peer_that_was_never_heard_gets_few_pings() {
     let mut network = Network::new("KKP");
-    network.meshes[0].add_peer(get_key(2), NodeKind::Phone);
+    network.meshes[0].add_peer(get_key(2), Phone);
     network.connect(0, 1);
     network.filters.insert(1, |message| {
         count_control(message, |control| matches!(control, Control::Announce(..)))
@@ -136,4 +143,74 @@ fn former_home_of_a_leaf_gets_one_pointer() {
         network.run_for_ms(2 * MINUTE_MS);
         assert_eq!(PACKET_COUNT.take(), 1, "former_home: {former_home}");
     }
+}
+
+/// Returns three kiosks in a line, and a leaf that has announced itself to its channel peer 0 and then gone
+/// to sleep at kiosk 2. Node 4 is a leaf too, a channel peer of the first, that sleeps at kiosk 0.
+fn create_town_with_sleeping_leaves() -> Network {
+    let mut network = Network::new("KKKPP");
+    network.connect_path(&[0, 1, 2]);
+    for (node, peer, kind) in [(0, 3, Phone), (3, 0, Kiosk), (3, 4, Phone), (4, 3, Phone)] {
+        network.meshes[node].add_peer(get_key(peer), kind);
+    }
+    network.run_for_ms(MINUTE_MS);
+    let links = [(2, 3), (0, 4)].map(|(kiosk, leaf)| {
+        network.meshes[leaf].set_leaf(network.now, true);
+        network.connect(kiosk, leaf)
+    });
+    network.run_for_ms(2 * MINUTE_MS);
+    links.into_iter().for_each(|link| network.disconnect(link));
+    network.run_for_ms(2 * MINUTE_MS);
+    network
+}
+
+#[test]
+fn peer_of_a_sleeping_leaf_gets_one_notice_for_a_message() {
+    let mut network = create_town_with_sleeping_leaves();
+    network.filters.insert(0, |message| {
+        count_control(message, |it| {
+            matches!(it, Control::Departed(_) | Control::Unreachable { .. })
+        })
+    });
+    network.events.clear();
+    network.send(0, create_carried_message(3, b"lock"));
+    network.run_for_ms(2000);
+    assert_eq!(PACKET_COUNT.get(), 1);
+    let is_report = |event: &Event| matches!(event, Event::Undeliverable { destination } if *destination == get_address(3));
+    assert!(network.events.iter().any(|(_, node, event)| *node == 0 && is_report(event)));
+}
+
+#[test]
+fn phone_probes_its_uplink_only_after_an_urgent_message() {
+    for (message, has_probes) in
+        [(create_urgent_message(0), true), (create_carried_message(0, b"lock"), false)]
+    {
+        let mut network = Network::new("KKP");
+        let uplink = network.connect_path(&[0, 1, 2])[1];
+        network.run_for_ms(2 * MINUTE_MS);
+        network.send(2, message);
+        network.run_for_ms(400);
+        network.links[uplink].frames.clear();
+        network.run_for_ms(3000);
+        assert_eq!(!network.links[uplink].frames.is_empty(), has_probes);
+    }
+}
+
+#[test]
+fn notice_of_a_sleeping_leaf_tells_its_peer_the_kiosk() {
+    let mut network = create_town_with_sleeping_leaves();
+    // Leaf 4 sleeps while leaf 3 moves from kiosk 2 to kiosk 0, and until the pointer has expired.
+    network.meshes[3].handle_wake(network.now);
+    let link = network.connect(0, 3);
+    network.run_for_ms(MINUTE_MS);
+    network.disconnect(link);
+    network.run_for_ms(120 * MINUTE_MS);
+    network.connect(0, 4);
+    network.run_for_ms(MINUTE_MS);
+    network.send(4, create_message(3, b"first"));
+    network.run_for_ms(MINUTE_MS);
+    let frame_count = network.links[0].frames.len();
+    network.send(4, create_message(3, b"second"));
+    network.run_for_ms(2000);
+    assert_eq!(network.links[0].frames.len(), frame_count);
 }

@@ -15,3 +15,4 @@ mod recovery;
 mod routing;
 mod stored_map;
 mod uncertified;
+mod uplink_cycles;

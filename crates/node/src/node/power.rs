@@ -10,7 +10,7 @@ use super::Node;
 use crate::api::io::{Output, RadioState, RequestId};
 use crate::api::{ApiError, Request, Response};
 use crate::pathfinding::SearchSubject;
-use crate::peers::reachability::EchoTarget;
+use crate::peers::reachability::{EchoState, EchoTarget};
 use crate::power::wake::DeferredWork;
 use crate::power::{
     DeviceStatus, MAX_INVOICE_AWAKE_TIME, PendingWork, PowerState, REQUEST_AWAKE_TIME,
@@ -174,6 +174,16 @@ impl Node {
         if self.get_peer_view(now).is_asleep(peer) {
             let (target, since) = (EchoTarget::Node(peer), now - SLEEP_TEST_INTERVAL);
             self.peers.request_echo(&self.transport, now, target, since);
+        }
+    }
+
+    /// As [`Self::test_sleeping_peer`], with a single request.
+    pub(super) fn test_sleeping_peer_once(&mut self, now: Instant, peer: Address) {
+        let (peers, target) = (self.get_peer_view(now), EchoTarget::Node(peer));
+        if peers.is_asleep(peer)
+            && peers.get_echo_state(target, now - SLEEP_TEST_INTERVAL) == EchoState::Untested
+        {
+            self.peers.start_echo_round(&self.transport, now, target, None, now);
         }
     }
 }

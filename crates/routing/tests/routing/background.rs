@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meshpay_routing::RouterOptions;
 
-use crate::network::Network;
+use crate::network::{Network, get_address};
 use crate::towns::{BALANCE_CENTS, create_network, create_town};
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -63,4 +63,32 @@ fn split_toward_an_absent_payee_probes_at_a_bounded_rate() {
     assert!(payment.duration >= HOUR, "{payment:?}");
     let max_count = 64 + payment.duration.as_secs() as usize / 20;
     assert!((48..=max_count).contains(&payment.probe_count), "{payment:?}");
+}
+
+#[test]
+fn kiosk_among_sleeping_phones_polls_often_only_while_its_balances_change_often() {
+    let count_timeouts = |change_interval: Duration| {
+        let mut network = create_network(2, &[[0, 1]], RouterOptions::default());
+        network.mesh.is_sleep_common = true;
+        for index in 0..HOUR.as_secs() / change_interval.as_secs() {
+            network.set_channel([0, 1], [1000 + index, 1000]);
+            network.run_for(change_interval);
+        }
+        network.timeout_counts[&0]
+    };
+    let [busy_count, quiet_count] = [5, 100].map(Duration::from_secs).map(count_timeouts);
+    assert!(busy_count > 90 && quiet_count < 60, "{busy_count} and {quiet_count} timeouts");
+}
+
+#[test]
+fn long_search_ignores_new_neighbors_but_not_its_payee() {
+    let mut network = create_network(2, &[[0, 1], [2, 3]], RouterOptions::default());
+    network.run_before_storm();
+    network.start_long_search(0, 3, 24 * HOUR);
+    network.run_for(2 * HOUR);
+    let deadline = network.routers[0].get_next_deadline();
+    network.routers[0].handle_reachable_node(network.now, get_address(2));
+    assert_eq!(network.routers[0].get_next_deadline(), deadline);
+    network.routers[0].handle_reachable_node(network.now, get_address(3));
+    assert!(network.routers[0].get_next_deadline() < deadline);
 }

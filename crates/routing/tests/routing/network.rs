@@ -30,6 +30,7 @@ fn get_node(Address([a, b, c, d, ..]): Address) -> usize {
 pub struct Mesh {
     pub kinds: Vec<NodeKind>,
     pub has_internet: bool,
+    pub is_sleep_common: bool,
     pub congested_nodes: BTreeSet<usize>,
     /// The mesh has no estimate and no report of these nodes.
     pub unknown_nodes: BTreeSet<usize>,
@@ -84,6 +85,10 @@ impl Radio for NodeRadio<'_> {
 
     fn is_congested(&self) -> bool {
         self.0.congested_nodes.contains(&self.1)
+    }
+
+    fn is_sleep_common(&self) -> bool {
+        self.0.is_sleep_common
     }
 
     fn get_neighbors(&self) -> Vec<(Address, NodeKind)> {
@@ -314,9 +319,14 @@ impl Network {
 
     /// Starts a search that nothing drives to its end.
     pub fn start_idle_search(&mut self, payer: usize, payee: usize) {
+        self.start_long_search(payer, payee, Duration::from_secs(600));
+    }
+
+    /// As [`Self::start_idle_search`], with `timeout`.
+    pub fn start_long_search(&mut self, payer: usize, payee: usize, timeout: Duration) {
         self.search.0 += 1;
         let (hints, radio) = (self.get_hints(payee, None), NodeRadio(&self.mesh, payer));
-        let (now, deadline) = (self.now, self.now + Duration::from_secs(600));
+        let (now, deadline) = (self.now, self.now + timeout);
         self.routers[payer].start_search(
             now,
             self.search,
