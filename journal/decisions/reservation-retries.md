@@ -29,6 +29,14 @@ One retry never slowed down. A refusal at a lower priority reset the count of at
 
 Together, that `storm` has 82.0% on time at the counter and 81.9% remotely, against 81.5 and 81.1, which is noise.
 
+The preparation of `bluetooth --seed 301 --crowded` offers about 17,300 locks instead of 25,800.
+
+## What remains
+
+The number of searches hardly fell. A prepared half-connected town of another generator, with 1,050 nodes, makes 14,636 plans instead of 67,117 in 90 minutes, but still starts 24,202 searches against 24,581.
+Of its preparation's 19,389 searches, 62% open, so most are the plan itself: 11 reservations for each node, of which few pay in the first hours. The second and third locks of a search open a fifth of them, so those stay.
+Nearly all failures are refusals for a relay's share, which does not say how much room there is.
+
 ## Later days
 
 `storm --seed 302` at 315 nodes ran for five days and its drain, and kept every promise. On days 2 and 3 its wallets started about 900 searches a day, so the work does not grow.

@@ -46,6 +46,11 @@ Whole runs then chose between the last two settings. The figures of 0.4 and 0.5 
 | **six openings, and no wait (kept for such a wallet)** | 28.1; 75.2 | 9.1; 45.7 | 4,475; 3.43 |
 
 So the first town is level with 0.4 again, and not measurably above it. A prepared scattered town of the other generator has 72.5; 20.9 over a day, against 72.2; 20.5, with the third row's settings.
+Its prepared half-connected town has 52.7; 69.8 over 90 minutes, against 50.7; 69.8.
+
+**Asking only for the high priority in a partition lost.** In `scattered` it gave 9.3; 46.0 with 3,197 funding locks and 3.07 MB an hour, since fewer are refused.
+But in the first 1,300 s of the half-connected town, vouchers paid 12.6% of the purchases on time, against 13.8 and 14.1 in two runs without it. [The patch](reservations-over-the-radio.patch) names its commit.
+A rule that switches to it after a wallet's first refusals might have both gains, and was not tried.
 
 ## Slow links
 
