@@ -118,9 +118,10 @@ impl Replicator {
 
     /// Queues requested bundles on `link` while it has room.
     pub fn send_requested(&mut self, now: Instant, links: &mut LinkTable, link: LinkId) {
-        let Some(session) = self.sessions.iter_mut().find(|session| session.link == link) else {
-            return;
-        };
+        let is_due = |session: &Session| session.link == link && !session.requested_ids.is_empty();
+        let Some(index) = self.sessions.iter().position(is_due) else { return };
+        let needs_acks = self.needs_acks(now, links);
+        let session = &mut self.sessions[index];
         while let Some(&id) = session.requested_ids.last()
             && links.is_idle(
                 now,
@@ -144,6 +145,9 @@ impl Replicator {
                 {
                     tag.is_at_kiosk &= !std::mem::take(&mut bundle.is_handed_up);
                 }
+                packet.is_deferrable = !needs_acks
+                    && bundle.destination != session.neighbor
+                    && !bundle.is_urgent(to_seconds(now));
                 self.budget.spend_on_bundle(now, packet.get_size_bytes());
                 self.transfer_count += 1;
                 links.send_packet(now, link, Flow::Stored, packet);
@@ -152,6 +156,12 @@ impl Replicator {
         if !session.requested_ids.is_empty() {
             schedule_earliest(&mut self.flush_at, now + REQUEST_TIMEOUT);
         }
+    }
+
+    /// Whether each message of the exchange asks for an acknowledgement. Where bundles are common, a later
+    /// frame soon shows a loss, and other holders offer the same bundles.
+    fn needs_acks(&self, now: Instant, links: &LinkTable) -> bool {
+        !self.demand.is_steady(now) || links.has_lossy_radio()
     }
 
     /// Records that `neighbor` is one link away. Only a phone has a location at another kiosk.
@@ -208,7 +218,7 @@ impl Replicator {
             self.attachment.kiosk_count,
             FRAME_COST_BYTES + 3 * report.ages.len(),
         );
-        send_message(links, link, DtnMessage::Ages(report));
+        send_message(links, link, DtnMessage::Ages(report), self.needs_acks(now, links));
     }
 
     fn handle_ages(
@@ -275,10 +285,11 @@ impl Replicator {
         }
         if !requested_bits.is_empty() || !deferred_bits.is_empty() {
             let request = DtnMessage::Request { sequence, requested_bits, deferred_bits };
-            send_message(links, link, request);
+            // The requested bundles carry the acknowledgement.
+            send_message(links, link, request, true);
         }
         if !tokens.is_empty() {
-            send_message(links, link, DtnMessage::Purge(tokens));
+            send_message(links, link, DtnMessage::Purge(tokens), self.needs_acks(now, links));
         }
     }
 
@@ -318,7 +329,7 @@ impl Replicator {
 
     /// Sends the inventories and purges that are due.
     fn flush_sessions(&mut self, now: Instant, links: &mut LinkTable) {
-        let batch_delay = self.get_batch_delay();
+        let (batch_delay, needs_acks) = (self.get_batch_delay(), self.needs_acks(now, links));
         for session in &mut self.sessions {
             let has_inventory = !session.unlisted_ids.is_empty();
             if !has_inventory && session.unsent_tokens.is_empty() {
@@ -338,7 +349,7 @@ impl Replicator {
             (session.flushed_at, session.is_urgent) = (Some(now), false);
             if !session.unsent_tokens.is_empty() {
                 let tokens = std::mem::take(&mut session.unsent_tokens);
-                send_message(links, session.link, DtnMessage::Purge(tokens));
+                send_message(links, session.link, DtnMessage::Purge(tokens), needs_acks);
             }
             if std::mem::take(&mut session.has_waited) {
                 let is_held = |id| matches!(self.store.get_record(id), Some(Record::Held(_)));
@@ -346,12 +357,14 @@ impl Replicator {
             }
             if !session.unlisted_ids.is_empty() {
                 self.inventory_sequence = self.inventory_sequence.wrapping_add(1);
-                send_message(links, session.link, session.build_inventory(self.inventory_sequence));
+                let needs_ack = std::mem::take(&mut session.needs_ack) || needs_acks;
+                let inventory = session.build_inventory(self.inventory_sequence);
+                send_message(links, session.link, inventory, needs_ack);
             }
         }
     }
 }
 
-fn send_message(links: &mut LinkTable, link: LinkId, message: DtnMessage) {
-    links.send_message(link, &LinkMessage::Dtn(message));
+fn send_message(links: &mut LinkTable, link: LinkId, message: DtnMessage, needs_ack: bool) {
+    links.queue_message(link, &LinkMessage::Dtn(message), needs_ack);
 }

@@ -97,6 +97,7 @@ impl Replicator {
                 {
                     bundle.offered_bits |= session.bit;
                     session.is_urgent |= is_delivery || is_urgent;
+                    session.needs_ack |= is_delivery || bundle.is_urgent(now_s);
                     session.unlisted_ids.push(bundle.id);
                 }
             }

@@ -26,6 +26,8 @@ pub(crate) struct Session {
     pub unlisted_ids: Vec<BundleId>,
     /// Whether one of them must not wait for the batch.
     pub is_urgent: bool,
+    /// Whether one of them is urgent or for the neighbor, so that the inventory's loss must show at once.
+    pub needs_ack: bool,
     /// Whether they have waited, so that some may have been purged.
     pub has_waited: bool,
     /// When the last inventory or purge was sent.
@@ -48,6 +50,7 @@ impl Session {
             bit,
             has_ages,
             is_urgent: false,
+            needs_ack: false,
             has_waited: false,
             flushed_at: None,
             unlisted_ids,

@@ -16,7 +16,7 @@ pub(crate) const WINDOW_FRAME_COUNT: usize = 9;
 const MAX_TRANSMISSION_COUNT: u8 = 8;
 /// The consecutive frames that may defer their acknowledgements.
 const MAX_DEFERRED_FRAME_COUNT: usize = 2;
-/// The same if they hold only upkeep.
+/// The same if they hold only upkeep, link messages or bundles.
 const MAX_DEFERRED_UPKEEP_FRAME_COUNT: usize = 4;
 /// Such frames measure no round trip, so a link first takes this many samples.
 const MIN_RTT_SAMPLE_COUNT: u8 = 16;
@@ -124,7 +124,13 @@ impl Sender {
             self.window.reserve_exact(2);
         }
         let deferred_count = self.window.iter().rev().take_while(|frame| frame.defers_ack).count();
-        let max_deferred_count = if body.packets.is_empty() {
+        let is_replication = body
+            .packets
+            .first()
+            .map_or(!body.is_bulk && body.payment_byte_count == 0, Packet::is_for_store);
+        let max_deferred_count = if is_replication {
+            MAX_DEFERRED_UPKEEP_FRAME_COUNT
+        } else if body.packets.is_empty() {
             MAX_DEFERRED_FRAME_COUNT
         } else if self.rtt_sample_count < MIN_RTT_SAMPLE_COUNT {
             0

@@ -479,9 +479,14 @@ impl LinkTable {
     }
 
     pub fn send_message(&mut self, id: LinkId, message: &LinkMessage) {
+        self.queue_message(id, message, true);
+    }
+
+    /// Without `needs_ack`, a loss of `message` is repaired only when link `id` carries more frames.
+    pub fn queue_message(&mut self, id: LinkId, message: &LinkMessage, needs_ack: bool) {
         self.send_hello(id);
         if let Some(slot) = self.find_slot(id) {
-            slot.link.scheduler.push_link_message(message, true);
+            slot.link.scheduler.push_link_message(message, needs_ack);
             self.mark_dirty(id);
         }
     }

@@ -205,7 +205,8 @@ pub struct Packet {
     /// Whether this is a message of this node that has crossed no link. Not transmitted: a source
     /// address alone may be that of a replayed packet.
     pub is_local: bool,
-    /// See [`Message::is_deferrable`](crate::Message::is_deferrable). Not transmitted.
+    /// See [`Message::is_deferrable`](crate::Message::is_deferrable). A deferrable copy for a store asks
+    /// for no acknowledgement. Not transmitted.
     pub is_deferrable: bool,
     /// The bulk frames that had left the link when the packet was queued on it. Not transmitted.
     pub earlier_bulk_frame_count: u32,
