@@ -271,7 +271,7 @@ impl Replicator {
         for (index, (prefix, record)) in records.into_iter().enumerate() {
             match record {
                 Some(Record::Purged(token)) => Vec::push(&mut tokens, token),
-                Some(Record::Held(_) | Record::Delivered(_)) => {}
+                Some(Record::Held(_) | Record::Delivered(_) | Record::Evicted(_)) => {}
                 None => match self.requested_at.get(&prefix) {
                     Some(&at) if now - at < REQUEST_TIMEOUT => set_bit(&mut deferred_bits, index),
                     earlier => {

@@ -176,7 +176,7 @@ impl Replicator {
             bundle.is_routed = false;
             bundle.is_origin |= packet.is_local || bundle.excess_level == 0;
             self.new_ids.push(id);
-        } else if self.store.get_record(id).is_none() {
+        } else if matches!(self.store.get_record(id), None | Some(Record::Evicted(_))) {
             let superseded = self.replace_own_topic(now, packet);
             if !packet.is_local {
                 self.quotas.label_bundle(now, None, packet);

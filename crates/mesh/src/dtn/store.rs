@@ -27,6 +27,8 @@ pub(crate) enum Record {
     Held(u32),
     /// It was delivered to this node, which has not given its token.
     Delivered(Commitment),
+    /// The store had no room for it. Neighbors still offer it, and a new copy would evict another bundle.
+    Evicted(Commitment),
     Purged(PurgeToken),
 }
 
@@ -180,7 +182,7 @@ impl Store {
         self.max_tombstone_count = (BASE_TOMBSTONE_COUNT as f32 * scale) as usize;
     }
 
-    /// Stores `bundle`, whose id must have no record.
+    /// Stores `bundle`, whose id must have no record, or an evicted one.
     pub fn insert(&mut self, now: Instant, bundle: Bundle) {
         self.byte_count += bundle.get_size_bytes();
         self.set_record(bundle.id, Record::Held(self.bundles.len() as u32));
@@ -210,7 +212,7 @@ impl Store {
             let found =
                 self.iter_prefix(get_prefix(commitment)).find(|(_, record)| match *record {
                     Record::Held(index) => self.bundles[index as usize].is_purged_by(commitment),
-                    Record::Delivered(other) => other == commitment,
+                    Record::Delivered(other) | Record::Evicted(other) => other == commitment,
                     Record::Purged(_) => false,
                 });
             let Some((id, record)) = found else { return offered_bits };
@@ -230,7 +232,7 @@ impl Store {
         self.remove_matching(|bundle| bundle.expires_at <= now);
         while let Some((id, _)) = self.tombstones.pop_front_if(|it| it.1 + TOMBSTONE_MARGIN <= now)
         {
-            self.remove_record(id);
+            self.remove_tombstone(id);
         }
         if self.bundles.capacity() > 4 * self.bundles.len() {
             self.bundles.shrink_to(2 * self.bundles.len());
@@ -265,15 +267,18 @@ impl Store {
         });
         let Some((last_index, &(last_rank, _))) = victims.enumerate().last() else { return };
         self.eviction_count += last_index as u64 + 1;
-        self.remove_matching(|bundle| get_rank(bundle) <= last_rank);
-    }
-
-    fn remove_matching(&mut self, is_match: impl Fn(&Bundle) -> bool) {
-        for index in (0..self.bundles.len()).rev() {
-            if is_match(&self.bundles[index]) {
-                self.remove(index);
+        for bundle in self.remove_matching(|bundle| get_rank(bundle) <= last_rank) {
+            if let Some(commitment) = bundle.packet.commitment {
+                self.insert_tombstone(bundle.id, Record::Evicted(commitment), bundle.expires_at);
             }
         }
+    }
+
+    fn remove_matching(&mut self, is_match: impl Fn(&Bundle) -> bool) -> Vec<Bundle> {
+        let indices = (0..self.bundles.len()).rev();
+        indices
+            .filter_map(|index| is_match(&self.bundles[index]).then(|| self.remove(index)))
+            .collect()
     }
 
     fn remove(&mut self, index: usize) -> Bundle {
@@ -294,7 +299,14 @@ impl Store {
         if self.tombstones.len() > self.max_tombstone_count
             && let Some((oldest, _)) = self.tombstones.pop_front()
         {
-            self.remove_record(oldest);
+            self.remove_tombstone(oldest);
+        }
+    }
+
+    /// An evicted bundle `id` may be held again, and then keeps its record.
+    fn remove_tombstone(&mut self, id: BundleId) {
+        if !matches!(self.get_record(id), Some(Record::Held(_))) {
+            self.remove_record(id);
         }
     }
 
