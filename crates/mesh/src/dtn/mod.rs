@@ -41,6 +41,9 @@ const KIOSK_STORE_BYTES: usize = 2 * 1024 * 1024;
 /// that pass one node grow with the town's diameter.
 const BASE_KIOSK_COUNT: f32 = 16.0;
 const MAX_TOWN_SCALE: f32 = 2.0;
+/// The quotas grow with the kiosks up to this factor, unless live routes cover the town. Honest bundles must
+/// stay within them, since the excess ones lose the budget and the store first (`journal/decisions/replication-at-scale.md`).
+const MAX_QUOTA_SCALE: f32 = 8.0;
 const MAX_LOCATION_COUNT: usize = 1024;
 /// A phone with this many channel peers is a landmark.
 const MIN_HUB_PEER_COUNT: usize = 6;
@@ -346,9 +349,11 @@ impl Replicator {
         self.new_ids.push(id);
     }
 
-    fn adapt_to_town_size(&mut self) {
-        let scale =
-            (self.ages.count_kiosks() as f32 / BASE_KIOSK_COUNT).sqrt().clamp(1.0, MAX_TOWN_SCALE);
+    fn adapt_to_town_size(&mut self, now: Instant) {
+        let size_ratio = (self.ages.count_kiosks() as f32 / BASE_KIOSK_COUNT).max(1.0);
+        self.quotas.scale =
+            if self.is_covered(now) { 1.0 } else { size_ratio.min(MAX_QUOTA_SCALE) };
+        let scale = size_ratio.sqrt().min(MAX_TOWN_SCALE);
         self.store.set_scale(scale);
         self.budget.set_scale(scale);
     }

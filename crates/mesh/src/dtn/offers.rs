@@ -41,7 +41,7 @@ impl Replicator {
         }
         if is_scan && self.full_scan_at <= now {
             self.full_scan_at = now + FULL_SCAN_INTERVAL;
-            self.adapt_to_town_size();
+            self.adapt_to_town_size(now);
             self.store.remove_expired(now);
             self.store.wake_all(std::mem::take(&mut self.closed_bits));
         }

@@ -24,10 +24,18 @@ const MIN_COST_BYTES: usize = 256;
 /// classes has its own meters.
 const COPY_FACTORS: [usize; 4] = [1, 3, 4, 16];
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Quotas {
+    /// What multiplies the quotas.
+    pub scale: f32,
     by_neighbor: ExpiringMap<(Option<Address>, usize), Meter, 512>,
     totals: [Meter; COPY_FACTORS.len()],
+}
+
+impl Default for Quotas {
+    fn default() -> Self {
+        Self { scale: 1.0, by_neighbor: ExpiringMap::default(), totals: Default::default() }
+    }
 }
 
 impl Quotas {
@@ -41,12 +49,13 @@ impl Quotas {
             Spread::Narrow => 0,
         };
         let cost_bytes = COPY_FACTORS[class] * packet.get_size_bytes().max(MIN_COST_BYTES);
-        let quota_share = cost_bytes as f32 / QUOTA_BYTES;
+        let cost_bytes = cost_bytes as f32 / self.scale;
+        let quota_share = cost_bytes / QUOTA_BYTES;
         let label = &mut packet.progress.rate_label;
         let mut meter = self.by_neighbor.get(now, &(neighbor, class)).copied().unwrap_or_default();
         meter.raise_label(now, WINDOW, quota_share, label);
         self.by_neighbor.insert(now, (neighbor, class), meter, now + WINDOW);
-        self.totals[class].raise_label(now, WINDOW, cost_bytes as f32 / TOTAL_QUOTA_BYTES, label);
+        self.totals[class].raise_label(now, WINDOW, cost_bytes / TOTAL_QUOTA_BYTES, label);
     }
 }
 
