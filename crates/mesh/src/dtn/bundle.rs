@@ -22,7 +22,10 @@ const COVERED_RETENTION_S: Seconds = 60;
 /// without progress: the best age may have been a lucky one.
 const BEST_AGE_PER_SLACK: Seconds = 32;
 const IDLE_SLACK_PERCENT: i32 = 25;
-/// A bundle stops spreading after this long without progress, plus its best age and radius up to the bonus.
+/// Once a bundle is overdue, the area in which it spreads shrinks by one second of age in this many.
+const OVERDUE_TIME_PER_AGE: Seconds = 4;
+/// An origin stops spreading its bundle after this long without progress, plus the best age and the radius
+/// up to the bonus.
 const BASE_IDLE_TIME_S: Seconds = 120;
 const MAX_IDLE_BONUS_S: Seconds = 180;
 const MAX_UNTARGETED_TIME_S: Seconds = 120;
@@ -87,6 +90,8 @@ pub(crate) struct Holder {
     pub now: Seconds,
     /// How much older than a bundle's best report the holder's may be.
     pub slack_s: Seconds,
+    /// How much later than its due time a bundle may be expected at its target.
+    pub max_lag_s: Seconds,
     /// Whether the holder's live routes lead to most kiosks. What they cannot deliver has a destination
     /// that is off or out of range, which a flood would not find either.
     pub is_covered: bool,
@@ -118,6 +123,8 @@ pub(crate) struct Bundle {
     /// The landmark that the bundle moves toward.
     pub target: Option<LandmarkId>,
     best_age_s: Seconds,
+    /// The lowest sum of a time and an age that the bundle has passed is its due time: when it should reach
+    /// `target`. This is that time less `best_age_s`, so the time since is what no progress accounts for.
     improved_at: Seconds,
     /// Present if `target` is a kiosk that the destination was near at that time.
     located_at: Option<Seconds>,
@@ -238,7 +245,7 @@ impl Bundle {
     /// The age gradient. Given the age of the holder's report of the target, returns whether every
     /// neighbor is to be offered the bundle.
     pub fn apply_gradient(&mut self, holder: Holder, age_s: Seconds) -> bool {
-        let Holder { now, slack_s, is_covered, is_hedging, has_kiosk_age } = holder;
+        let Holder { now, slack_s, is_covered, is_hedging, has_kiosk_age, .. } = holder;
         if is_covered && (self.spread != Spread::Epidemic || self.excess_level > 0) {
             self.best_age_s = self.best_age_s.min(age_s);
             let is_spreading = self.is_origin && now - self.stored_at <= COVERED_SPREAD_TIME_S;
@@ -248,7 +255,9 @@ impl Bundle {
             return is_spreading;
         }
         if age_s < self.best_age_s {
-            (self.best_age_s, self.improved_at) = (age_s, now);
+            // The earlier copies may all have stalled, so the progress of the origin sets a new due time.
+            let time = if self.is_origin { now } else { now.min(self.get_due_time() - age_s) };
+            (self.best_age_s, self.improved_at) = (age_s, time);
         }
         // The time that a source spends alone is not a lack of progress.
         if self.is_origin && !self.is_copied {
@@ -258,8 +267,13 @@ impl Bundle {
         if is_hedging && self.is_urgent(now) {
             return age_s <= self.best_age_s + URGENT_SLACK_S;
         }
-        let has_stopped = now - self.improved_at > self.get_max_idle_time_s(now) && has_kiosk_age;
-        !has_stopped && (self.is_origin || age_s <= self.compute_max_age_s(now, slack_s))
+        let is_idle = now - self.improved_at > self.get_max_idle_time_s(now);
+        let has_stopped = match self.compute_lag_limit_s(holder, now) {
+            Some(limit_s) => age_s > limit_s && (is_idle || !self.is_origin),
+            None => is_idle,
+        };
+        !(has_stopped && has_kiosk_age)
+            && (self.is_origin || age_s <= self.compute_max_age_s(now, slack_s))
     }
 
     /// When the bundle may next spread, until the time `end`.
@@ -269,14 +283,31 @@ impl Bundle {
             || self.is_origin
             || self.is_urgent(holder.now)
         {
-            WakeCondition::ALWAYS
-        } else if holder.now - self.improved_at > self.get_max_idle_time_s(end) {
-            WakeCondition { max_age_s: self.best_age_s - 1, adds_slack: false }
-        } else if self.spread == Spread::Narrow {
-            WakeCondition { max_age_s: self.compute_max_age_s(end, 0), adds_slack: true }
-        } else {
-            WakeCondition::ALWAYS
+            return WakeCondition::ALWAYS;
         }
+        let is_idle = holder.now - self.improved_at > self.get_max_idle_time_s(end);
+        let limit_s = self.compute_lag_limit_s(holder, end);
+        let limit_s = limit_s.unwrap_or(if is_idle { self.best_age_s - 1 } else { Seconds::MAX });
+        let max_age_s = self.compute_max_age_s(end, 0);
+        if self.spread == Spread::Narrow && max_age_s + holder.slack_s < limit_s {
+            WakeCondition { max_age_s, adds_slack: true }
+        } else {
+            WakeCondition { max_age_s: limit_s.max(-1), adds_slack: false }
+        }
+    }
+
+    fn get_due_time(&self) -> Seconds {
+        self.improved_at + self.best_age_s
+    }
+
+    /// The highest age of the target at which this copy may still be the first to arrive, at any time from
+    /// `holder.now` until `end`. `None` for an epidemic, and while the age of the target is unknown
+    /// (`journal/decisions/lagging-bundles.md`).
+    fn compute_lag_limit_s(&self, holder: Holder, end: Seconds) -> Option<Seconds> {
+        let factor = self.get_spread_factor().filter(|_| self.best_age_s < UNKNOWN_AGE_S)?;
+        let overdue_s = holder.now - self.get_due_time();
+        let margin_s = factor * holder.max_lag_s + self.get_radius_s(end) / 2;
+        Some(margin_s - overdue_s.min(overdue_s / OVERDUE_TIME_PER_AGE))
     }
 
     /// The highest age of the target at which a holder with `slack_s` offers the bundle.
@@ -301,7 +332,7 @@ impl Bundle {
         self.located_at.map_or(0, |at| compute_radius_s(now - at))
     }
 
-    /// How long the bundle spreads without progress.
+    /// How long the bundle spreads without progress, if it has no lag limit or is at its origin.
     fn get_max_idle_time_s(&self, now: Seconds) -> Seconds {
         let Some(factor) = self.get_spread_factor() else { return MAX_EPIDEMIC_IDLE_TIME_S };
         // Without a target this is an epidemic, which soon reaches a node that has seen the phone.
@@ -387,10 +418,10 @@ mod tests {
     proptest! {
         #[test]
         fn wake_condition_never_hides_a_bundle_that_would_spread(
-            best_age_s in 0..600, idle_time_s in 0..400, delay_s in 0..=120, slack_s in 0..300,
+            best_age_s in 0..600, idle_time_s in 0..1200, delay_s in 0..=120, slack_s in 0..300,
             spread in prop::sample::select(vec![Spread::Narrow, Spread::Wide, Spread::Epidemic]),
         ) {
-            let create_holder = |now, slack_s| Holder { now, slack_s, is_covered: false, is_hedging: false, has_kiosk_age: true };
+            let create_holder = |now, slack_s| Holder { now, slack_s, max_lag_s: 160, is_covered: false, is_hedging: false, has_kiosk_age: true };
             let (address, end) = (Address([1; 6]), idle_time_s + 120);
             let endpoint = Endpoint::new(address, Some(KioskId(7)));
             for age_s in (0..1500).step_by(7) {

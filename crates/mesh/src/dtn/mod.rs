@@ -2,7 +2,8 @@
 //!
 //! Every node knows the age of its freshest report of each landmark. A bundle records the lowest such
 //! age that it has passed, and its holder offers it to all neighbors while its own age is not much
-//! higher. The destination ends the bundles with a token that only it and the source can compute.
+//! higher, unless the copy lags so far that another will arrive first. The destination ends the bundles
+//! with a token that only it and the source can compute.
 
 mod ages;
 mod budget;

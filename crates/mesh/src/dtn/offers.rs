@@ -20,6 +20,11 @@ const QUIET_SLACK_FACTOR: Seconds = 3;
 /// A node with one neighbor has this many times more slack, and one with `n` a share of `1 / n²` of
 /// that. Its radio is idle, and the next carrier may be minutes away.
 const SPARSE_SLACK_FACTOR: Seconds = 10;
+/// The lag that a holder allows is this plus [`LAG_PER_SLACK`] times the configured slack.
+const BASE_LAG_S: Seconds = 120;
+const LAG_PER_SLACK: Seconds = 2;
+/// The share of that lag which remains when the budget is almost spent.
+const MIN_LAG_SHARE: f32 = 0.3;
 /// A larger packet is offered only to its destination.
 const MAX_SPREAD_PAYLOAD_BYTES: usize = 64 * 1024;
 
@@ -64,13 +69,14 @@ impl Replicator {
             }
             let age_s = bundle.target.map_or(UNKNOWN_AGE_S, |target| ages.get_age_s(target));
             let share = get_usable_share(bundle, budget_share);
-            let slack_s = (holder.slack_s as f32 * share) as Seconds;
+            let lag_share = MIN_LAG_SHARE + (1.0 - MIN_LAG_SHARE) * share.max(0.0);
+            let max_lag_s = (holder.max_lag_s as f32 * lag_share) as Seconds;
             let is_live = age_s <= max_live_age_s;
             let is_urgent = !is_congested
                 && (bundle.makes_progress(age_s)
                     || bundle.is_urgent(now_s)
                     || bundle.is_near(now_s));
-            let is_spreading = bundle.apply_gradient(Holder { slack_s, ..holder }, age_s);
+            let is_spreading = bundle.apply_gradient(Holder { max_lag_s, ..holder }, age_s);
             let previous_scan_at = std::mem::replace(&mut bundle.scanned_at, now_s);
             bundle.is_at_kiosk &= self.attached_at <= previous_scan_at;
             let mut bits = 0;
@@ -117,6 +123,7 @@ impl Replicator {
         Holder {
             now: now_s,
             slack_s: if is_congested { 0 } else { slack_s },
+            max_lag_s: factor * (BASE_LAG_S + LAG_PER_SLACK * self.slack_s),
             is_covered: self.is_covered(now),
             is_hedging: self.is_hedging_useful(now) && !is_congested,
             has_kiosk_age: self.ages.has_kiosk_age_below(now_s, MAX_KIOSK_AGE_S),
@@ -124,8 +131,8 @@ impl Replicator {
     }
 }
 
-/// The share of the slack that `bundle` gets while `budget_share` of the budget is unspent. As the
-/// budget runs out, the slack shrinks, and then the bundle stops: last of all one that ends a lock.
+/// The share of the allowed lag that `bundle` gets while `budget_share` of the budget is unspent. As the
+/// budget runs out, that lag shrinks, and then the bundle stops: last of all one that ends a lock.
 fn get_usable_share(bundle: &Bundle, budget_share: f32) -> f32 {
     let reserve = match bundle.priority {
         _ if bundle.is_origin => return 1.0,

@@ -147,7 +147,7 @@ pub struct BundleTag {
     pub age_s: u16,
     /// The freshest report of the target that this copy has passed.
     pub best_age: AgeCode,
-    /// The time since `best_age` last fell.
+    /// By how much the time since the copy left its origin exceeds the fall of `best_age`.
     pub idle_time: AgeCode,
     /// How long ago the destination was near the kiosk that the packet names.
     pub location_age: AgeCode,
