@@ -12,6 +12,7 @@ mod link;
 mod location;
 mod network;
 mod recovery;
+mod replication_load;
 mod routing;
 mod stored_map;
 mod uncertified;
