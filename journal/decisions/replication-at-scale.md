@@ -72,6 +72,26 @@ Where bundles are common and the radio is not lossy, bundles, inventories, purge
 
 I expected 30% fewer frames to save a quarter of the CPU time. A bare acknowledgement is cheap, and the profile is flat: the router's plans take a tenth, and no function 4%.
 
+## All four changes
+
+One run each, on a busy machine, before the last change to the [origin's due time](lagging-bundles.md). "Before" is dc59e450. Most payments of such short runs are unfinished, so only the differences count.
+
+| town | counter | remote | saved, % of the ceiling | MB an hour | CPU, s |
+| --- | --- | --- | --- | --- | --- |
+| `scattered --seed 811`, 1,260 nodes, until 2,700 s; also with the reservation policy of ac3ec274 | 1.6, 2.3 | 9.8, 10.9 | 24.5, 26.1 | 6.8, 4.8 | 874, 590 |
+| a scattered town of another generator, until 2,700 s, reservations off | 3.4, 3.3 | 24.6, 25.1 | 50.2, 50.1 | 5.2, 4.2 | 743, 645 |
+
+These ran with a prototype that had the old quotas, a lag of 150 s and eviction by lag:
+
+| town | counter | remote | MB an hour |
+| --- | --- | --- | --- |
+| a half-connected town of another generator, until 1,500 s | 20.3, 20.7 | 64.1, 62.7 | 8.3, 7.7 |
+| its scattered town of several days, 4 hours | 13.5, 13.5 | 18.7, 17.4 | 0.36, 0.28 |
+| its sleeping town, 3 hours | 87.8, 87.4 | 31.9, 31.9 | 0.01, 0.01 |
+| `storm --seed 301`, 315 nodes, 6 hours | 84.6, 84.6 | 77.0, 77.6 | 0.01, 0.01 |
+
+The two losses are five and three payments. These towns are too small to show the gain of the tombstones and the quotas, and the full size remains to be run.
+
 ## What stands in the way
 
 At 630 nodes without reservations, a route has 4 to 6 channels. On each, a lock waits 50 to 110 s for its turn and travels for 115 to 220 s. From the accept to the receipt takes another 635 s.
