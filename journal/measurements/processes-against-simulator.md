@@ -86,3 +86,81 @@ The median route crosses about 26 links in sequence, so the emulator's lag expla
 The restarting machine started 1,050 processes at once, and had 3% idle time at its worst. We take that to be the cause, and did not trace it.
 
 **A sixth of the nodes takes half of the payments with it,** in both runs, since a payment needs its two ends and every relay. The share was back within 7 points in the first minute after the restart, and fully after it.
+
+That guess was wrong, as the next section shows. The class `queueing` was no evidence: the report judges a run by the scenario's faults, so it takes a killed worker's nodes to be running.
+
+## 3,150 processes on one machine
+
+A virtual machine with 32 AMD EPYC cores and one disk ran nothing else. Six workers had 4 cores each, which is the 131 nodes a core of the run above. The payments come at about twice the preset's rate, for a larger sample.
+6,300 processes were not run.
+
+```sh
+meshpay scenario generate storm --seed 301 --node-count 3150 --duration-s 4500 --pre-storm-s 170 --payments-per-hour 22000 --out town
+lab/scripts/cut_scenario.py town 3600 3810 peak
+lab/scripts/compare_power_loss.py meshpay peak out --fault 70 130 --worker-core-count 4 --threads 20
+```
+
+Each cell has the processes first, and then the simulator at the same commit. Each row is one run, and every run kept all five promises.
+
+| nodes | commit | counter payments | on time, % | the same in the outage | median, s | slowest 1%, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,575 | dc59e450 | 687 | 67.4; 69.1 | 30.0; 36.2 | 0.75; 0.67 | 8.1; 9.0 |
+| 1,575 | 2e13f257: [send times](../decisions/emulator-send-times.md), [renamed marker](../decisions/renamed-copy-marker.md) | 687 | 68.6; 69.6 | 34.4; 38.1 | 0.72; 0.68 | 7.5; 8.9 |
+| 3,150 | 8648d956: the same | 845 | 64.9; 68.9 | 32.3; 42.7 | 0.74; 0.63 | 11.2; 7.5 |
+| 3,150 | fc5618d2: and [one time of preparation](../bugs/staggered-preparation.md) | 845 | 68.6; 68.6 | **41.1; 40.7** | **0.69; 0.65** | **11.1; 7.9** |
+
+The two towns of 1,575 (`--seed 303`, 90 s before the storm, 16,000 payments an hour, 240 s) ran side by side on 16 cores each. Their preparation saturated the machine until time 0, and they sent 23 to 28% more bytes than the simulator.
+With time to finish it, the last run sent 1% more.
+
+So the outage meets its target of 2 points, and the median, at 1.06 times, that of 1.15. **The slowest 1% misses it, at 1.40 times.** That percentile is the seventh slowest of 600 payments. It was 0.84 to 1.49 times in these four runs,
+and ranges from 7.8 to 11.9 s among four [variants](../bugs/staggered-preparation.md) of one simulation. These samples cannot tell a gap from chance. The 90th percentile is 1.09 times the simulator's.
+
+### Where the time goes
+
+The last run. Three figures in a cell are the median, the 90th and the 99th percentile. The outage lasts for 63 of the 210 s.
+
+| | limit | simulator | 3,150 processes |
+| --- | --- | --- | --- |
+| **on time, %** | 74.6, by the routing bound without the outage | 68.6 | 68.6 |
+| seconds from the offer, of the saved payments, until: | | | |
+| the first attempt starts | | 0.05, 0.09, 0.9 | 0.05, 0.09, 1.4 |
+| the attempt starts that is later committed | | 0.05, 0.18, 5.6 | 0.05, 0.25, 6.4 |
+| the vendor accepts | | 0.44, 1.7, 7.2 | 0.49, 2.0, 9.9 |
+| the vendor has the secret | | 0.49, 1.8, 7.2 | 0.54, 2.0, 10.0 |
+| the vendor shows "paid" | | 0.61, 2.2, 7.9 | 0.66, 2.4, 10.1 |
+| **the payer holds the receipt**; the last one | median 0.69, by routes alone | 0.64, 2.2, 7.7; 13.4 | 0.68, 2.4, 10.1; 16.3 |
+| the same, by a voucher | 0.082 | | 0.096 |
+| computing: share of the 32 cores, over half of it in the kernel | | | 5 to 13%; 18% in the restart |
+| on disk: share of the time in which the disk was busy | | | 2 to 10%; 19% in the restart. Cores waited 0.2% at most |
+| sending: share of the mean link's rate | | 2.7% | 2.8% |
+| taken by the machine's host | | | under 1% |
+| the emulator's lag of a frame: median, 99th percentile | | | 2.4 ms, 4.6 ms |
+
+The phases are those of `report.json`; the table above it has those of `compare_periods.py`, which differ a little in the tail. The devices wait for the radio, and the slowest payments mostly for an attempt that succeeds.
+Of the simulator's 265 late payments, 213 had no live path or an end without power, 27 locked toward a node out of reach, 11 found no route, 6 waited in a queue, 5 lacked funds, and 3 had other causes.
+
+### One link
+
+[A patch](frame-trace.patch) for 2e13f257 traced the second run. The figures are milliseconds, before the outage.
+
+| step | median | 90th, 99th percentile | in the simulator |
+| --- | --- | --- | --- |
+| from a node's send to the next node's receipt, beyond airtime and latency | 2.2 | 15, 29 | only the link's queue, which these figures include |
+| from that receipt to the node's next send | 0.05 | 0.16, 0.6 | 0 |
+| a commit, with both thread hand-offs | 0.76 | 1.5, 8.8; in the 20 s from the restart 3.9, 110 | 5 |
+| a timer's lateness | 0.66 | 1.0, 6.8 | 0 |
+
+**So the node's part is far below the emulator's,** as long as the disk keeps up. On a shared machine with a busy disk, the median commit took 3.7 to 9.5 ms.
+
+- **System calls.** 60 nodes of dc59e450 made 28,500 `recvfrom`, 17,900 `epoll_wait`, 5,500 `sendto`, 5,500 `timerfd_settime` and 700 syncs in 10 s. The marker took about half of those syncs. The profile is flat but for context switches, at 18%.
+- **A boot** after a kill takes 15 to 21 ms of CPU, 1,200 page faults and 13 syncs, of which 8 open the store. 525 nodes restarted in 3 to 5 s. It was left as it is.
+- **A wrong guess:** that a busy node times frames out while their acknowledgements wait in its socket. The patch also reads the socket before a late timer. That cancelled 7 of 294,000 timeouts, and 35 of 58,000 on a saturated machine, so it was not kept.
+
+### How the runners still differ in a power loss
+
+| | simulator | cluster |
+| --- | --- | --- |
+| unsynced writes | lost | kept by SIGKILL, unless the machine loses power |
+| a boot | takes no time | starts at its `restart` record, 16 at a time on a worker, and takes about 0.1 s then |
+| causes of late payments | know every reboot | ignore a killed worker, so its payments count as `other`, `queueing` or `no_channel_path` |
+| an invoice of a vendor on the lost machine | fails as `node_down` | fails as `unreachable` |
