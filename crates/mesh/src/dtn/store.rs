@@ -275,10 +275,13 @@ impl Store {
     }
 
     fn remove_matching(&mut self, is_match: impl Fn(&Bundle) -> bool) -> Vec<Bundle> {
-        let indices = (0..self.bundles.len()).rev();
-        indices
-            .filter_map(|index| is_match(&self.bundles[index]).then(|| self.remove(index)))
-            .collect()
+        let mut removed = Vec::new();
+        for index in (0..self.bundles.len()).rev() {
+            if is_match(&self.bundles[index]) {
+                removed.push(self.remove(index));
+            }
+        }
+        removed
     }
 
     fn remove(&mut self, index: usize) -> Bundle {
