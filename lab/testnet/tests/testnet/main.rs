@@ -24,6 +24,7 @@ mod quotes;
 mod reachability;
 mod refill_policy;
 mod refills;
+mod relay_room;
 mod request_lifecycle;
 mod retransmission;
 mod sleep;

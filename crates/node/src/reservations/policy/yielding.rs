@@ -14,6 +14,8 @@ use crate::fifo_map::FifoMap;
 
 /// A vendor keeps room for this many typical sales, since its customers may be asleep for hours.
 const VENDOR_ROOM_SALE_COUNT: u64 = 40;
+/// A relay asks for no close while its balance covers this many of the funding locks that it forwards.
+const RELAY_ROOM_LOCK_COUNT: u64 = 8;
 /// The time between two rounds of requests on one channel, and between the first two requests for one
 /// reservation. That doubles with each further one, since its funder sleeps or has declined.
 const CHANNEL_INTERVAL: Duration = Duration::from_secs(30);
@@ -40,7 +42,8 @@ impl RelayYields {
                 .is_none_or(|time| now >= *time + CHANNEL_INTERVAL)
     }
 
-    /// Chooses reservations whose close would leave payments more of `channel` than funding locks hold.
+    /// Chooses reservations whose close would leave payments more of `channel` than funding locks hold,
+    /// or else [`RELAY_ROOM_LOCK_COUNT`] times the mean lock.
     pub fn choose_reservations(
         &mut self,
         engine: &Engine,
@@ -48,8 +51,11 @@ impl RelayYields {
         channel: &ChannelView,
     ) -> Vec<ReservationId> {
         self.channel_times.insert(channel.id, now);
-        let excess = channel.funding.outgoing_amount.saturating_sub(channel.own_balance);
-        self.choose_due_reservations(now, engine.list_forwarded_reservations(channel.id), excess)
+        let locks = engine.list_forwarded_reservations(channel.id);
+        let mean_cents = locks.iter().map(|it| it.1).sum::<Amount>().0 / locks.len().max(1) as u64;
+        let room = Amount(mean_cents.saturating_mul(RELAY_ROOM_LOCK_COUNT));
+        let excess = channel.funding.outgoing_amount.min(room).saturating_sub(channel.own_balance);
+        self.choose_due_reservations(now, locks, excess)
     }
 
     /// Chooses `excess` among those of `locks` for which a request is due, and counts the requests as sent.
