@@ -37,6 +37,9 @@ pub(crate) struct HubRecord {
     /// pay them (H10).
     #[cbor(n(4), with = "embedded")]
     pub released_locks: BTreeMap<u64, Arc<Lock>>,
+    /// At the hub: whether the store has lost data, and the wait for the backups on the next channels has not ended (H5d).
+    #[cbor(n(5), default)]
+    pub may_lack_backups: bool,
 }
 
 /// The part of a [`Channel`] that only a hub channel has.
@@ -60,7 +63,14 @@ pub(crate) struct HubBacking {
 impl HubRecord {
     pub fn new(condition: OpenedCondition, peer_locator: Vec<u8>) -> Self {
         let (status, released_locks) = (LedgerStatus::Open, BTreeMap::new());
-        Self { condition, peer_locator, status, may_be_old: false, released_locks }
+        Self {
+            condition,
+            peer_locator,
+            status,
+            may_be_old: false,
+            released_locks,
+            may_lack_backups: false,
+        }
     }
 
     /// Builds the opening that both ends derive from the condition (H1).

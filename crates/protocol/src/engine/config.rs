@@ -197,6 +197,12 @@ pub enum Defect {
     DropListedProof,
     /// A hub with an old store forwards and ends its funding lock before its next channels have resumed.
     NoBackupWait,
+    /// A hub that knows of no loss ends its funding lock before its next channels have resumed in this boot.
+    NoBootWait,
+    /// A hub with an old store waits only for the channels that its list holds.
+    NoWaitForUnknownChannel,
+    /// A hub drops the backup of an unknown hub channel before each channel has shown its funding locks.
+    DropUnknownBackup,
     /// A hub claims only the balance that the funder has countersigned.
     HubClaimWithoutProofs,
     /// A funder fails a committed payment when the hub has released its lock.

@@ -141,6 +141,7 @@ impl Engine {
             }
             Message::Handshake(handshake) => {
                 scope.send_final_ranks((sender, nonce), handshake.channel)?;
+                ledger_client.send_closed_backups(scope, sender, handshake.channel);
                 if let Some(id) =
                     scope.channels.select_channel(scope.services, sender, Some(handshake.channel))
                 {
@@ -347,7 +348,7 @@ impl Engine {
         let Self { services, channels, roles, ledger_client } = self;
         let scope = &mut Scope::new(context, services, channels);
         scope.channels.suspend_hub_channels_after_loss(scope.services);
-        scope.channels.poll_backup_wait(context.now.monotonic, ledger_client.is_restored());
+        scope.channels.poll_backup_wait(scope.services, context.now.monotonic);
         // A withdrawn lock releases its incoming lock, which touches another channel.
         roles.withdraw_unviable_locks(scope);
         roles.follow_hub_channels(scope);

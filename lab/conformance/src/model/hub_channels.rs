@@ -242,7 +242,53 @@ fn list_backup_models() -> Vec<Model> {
             })
             .with_script(&[PayThroughHub(&[0, 2, 4], CAPACITY - 1)])
             .with_script(&[CloseReservation(0)]),
+        // Only the next channel exposes the image (H5e).
+        create_model("hub-backup-on-image", 1, &[Reboot])
+            .with_instant_packets(|it| !it.involves(3))
+            .with_script(&[CloseReservation(0)])
+            .with_script(&[SyncLedger(2)])
+            .with_preparation(|world| {
+                open(world);
+                pay_and_restore_image(world);
+            }),
+        // The last hop exposes the image, which lacks the next channel (H5d).
+        Model::new("hub-backup-on-unknown-channel", 5, 1, &[Reboot])
+            .with_channels(&[[0, 1], [1, 2], [2, 4]])
+            .with_instant_packets(|it| !it.involves(3))
+            .with_script(&[CloseReservation(0)])
+            .with_script(&[SyncLedger(2)])
+            .with_preparation(|world| {
+                world.back_up(2);
+                let earlier = world.clone();
+                world.open_channel([2, 3]);
+                world.deliver_all();
+                open(world);
+                pay_and_restore_image(world);
+                world.restore_from(2, &earlier);
+                // The payee's resume tells the hub of their channel, as the announcement of a neighbor does (S9e).
+                world.reboot(3);
+            }),
+        // The hub signs on the next channel before or after the last hop shows the funding lock (H6d).
+        create_model("hub-backup-before-last-hop", 1, &[Reboot])
+            .with_instant_packets(|it| !it.involves(1))
+            .with_invariant(|world| world.check_hub_after_departure_of_funder())
+            .with_preparation(|world| {
+                open_and_pay(world);
+                world.make_dishonest(0);
+                world.wipe(2);
+                world.deliver_matching(|packet| !packet.involves(0) && !packet.involves(1));
+            })
+            .with_script(&[Pay(&[2, 3], 20)]),
     ]
+}
+
+/// Pays without a redeem, and boots both ends of the hub channel from their backups.
+fn pay_and_restore_image(world: &mut World) {
+    world.pay_through_hub(PATH, 7);
+    world.deliver_matching(|packet| !packet.involves(1));
+    world.drop_packets();
+    world.make_dishonest(0);
+    [0, 2].into_iter().for_each(|node| world.restore(node));
 }
 
 /// The first payment is redeemed. The backup in the second one's forward lists both locks, and its secret is in flight.

@@ -9,16 +9,16 @@ use meshpay_protocol::{FundingLimits, ReleaseCause};
 
 use crate::filings::{pass_intervals, pass_intervals_in_contact};
 
-const FUNDER: NodeIndex = 0;
-const RELAY: NodeIndex = 1;
-const HUB: NodeIndex = 2;
-const PAYEES: [NodeIndex; 2] = [3, 4];
+pub(crate) const FUNDER: NodeIndex = 0;
+pub(crate) const RELAY: NodeIndex = 1;
+pub(crate) const HUB: NodeIndex = 2;
+pub(crate) const PAYEES: [NodeIndex; 2] = [3, 4];
 const OTHERS: [NodeIndex; 4] = [RELAY, HUB, PAYEES[0], PAYEES[1]];
-const CAPACITY: u64 = 100;
-const BACKUP_TIMEOUT: Duration = Duration::from_secs(600);
+pub(crate) const CAPACITY: u64 = 100;
+pub(crate) const BACKUP_TIMEOUT: Duration = Duration::from_secs(600);
 const DISK_LOSSES: [fn(&mut World, NodeIndex); 2] = [World::wipe, World::restore];
 
-fn create_open() -> World {
+pub(crate) fn create_open() -> World {
     let mut world = World::new(&Setup::build_graph(&[[0, 1], [1, 2], [2, 3], [2, 4]]));
     world.reserve_at_hub(&[FUNDER, RELAY, HUB], CAPACITY);
     world.deliver_all();
@@ -26,19 +26,19 @@ fn create_open() -> World {
     world
 }
 
-fn pay_without_relay(world: &mut World, payee: NodeIndex, cents: u64) -> Option<Status> {
+pub(crate) fn pay_without_relay(world: &mut World, payee: NodeIndex, cents: u64) -> Option<Status> {
     let payment = world.pay_through_hub(&[FUNDER, HUB, payee], cents);
     world.deliver_matching(|packet| !packet.involves(RELAY));
     world.drop_packets();
     world.get_status(payment)
 }
 
-fn count_backups(world: &World, payee: NodeIndex) -> usize {
+pub(crate) fn count_backups(world: &World, payee: NodeIndex) -> usize {
     let (state, side) = world.get_state(HUB, payee);
     state.sides[side].locks.values().filter(|it| it.lock.route.get_backup().is_some()).count()
 }
 
-fn is_last_hop_open(world: &World) -> bool {
+pub(crate) fn is_last_hop_open(world: &World) -> bool {
     world.list_funding_locks(RELAY, HUB).first().is_some_and(|entry| !entry.is_ended)
 }
 
@@ -50,7 +50,7 @@ fn create_lost_at_both_ends(lose_disk: fn(&mut World, NodeIndex)) -> World {
     world
 }
 
-fn is_without_first_payee(packet: &Packet) -> bool {
+pub(crate) fn is_without_first_payee(packet: &Packet) -> bool {
     !packet.involves(PAYEES[0])
 }
 
@@ -97,6 +97,7 @@ fn hub_is_paid_after_a_disk_loss_at_any_step_of_overlapping_payments() {
 fn hub_is_paid_although_the_funder_has_lost_its_disk_too() {
     for lose_disk in DISK_LOSSES {
         let mut world = create_lost_at_both_ends(lose_disk);
+        world.sync_ledger(HUB);
         world.run_until_stable(|_| true).unwrap();
         world.close_reservation(FUNDER, 0);
         world.run_until_stable(|_| true).unwrap();
@@ -117,6 +118,7 @@ fn hub_without_its_disk_neither_forwards_nor_ends_before_its_next_channels_have_
     world.run_until_stable(is_without_first_payee).unwrap();
     assert!(is_last_hop_open(&world));
     world.reboot(HUB);
+    world.sync_ledger(HUB);
     world.run_until_stable(is_without_first_payee).unwrap();
     assert!(is_last_hop_open(&world));
     world.run_until_stable(|_| true).unwrap();

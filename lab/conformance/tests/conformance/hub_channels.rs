@@ -125,6 +125,7 @@ fn hub_that_has_found_its_disk_old_waits_for_its_last_hop() {
     world.back_up(HUB);
     pay_without_relay(&mut world, &FIRST_PATH, 10);
     world.restore(HUB);
+    world.sync_ledger(HUB);
     deliver_without_relay(&mut world);
     assert_eq!(pay_without_relay(&mut world, &FIRST_PATH, 20), Some(Status::Pending));
     assert_eq!(world.get_causes(1), [ReleaseCause::Unreachable]);
@@ -319,7 +320,6 @@ fn hub_drops_a_proof_once_the_funder_and_the_last_hop_have_countersigned() {
 }
 
 #[test]
-#[should_panic(expected = "the proof keeps its slot")]
 fn hub_without_its_disk_drops_the_proof_of_an_ended_channel() {
     let mut world = create_open();
     pay_without_relay(&mut world, &FIRST_PATH, 10);
@@ -483,6 +483,7 @@ fn restored_hub_needs_its_last_hop_for_a_refund_only_after_the_close_flag() {
         }
         world.drop_packets();
         world.restore(HUB);
+        world.sync_ledger(HUB);
         // The hub hears the funder's pending lists before the next hop's fence.
         world.exchange(FUNDER, HUB);
         world.run_until_stable(|packet| !packet.involves(RELAY)).unwrap();

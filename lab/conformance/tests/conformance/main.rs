@@ -22,6 +22,7 @@ mod gateway;
 mod hidden_channels;
 mod history;
 mod holdings;
+mod hub_backup_waits;
 mod hub_backups;
 mod hub_channels;
 mod hub_filings;

@@ -132,8 +132,10 @@ impl ChannelSet {
     /// The settled outgoing locks whose proof no upstream channel needs any more (C4, H6).
     pub(super) fn find_droppable_locks(&self, services: &Services, id: ChannelId) -> BTreeSet<u64> {
         let needed_backups = self.find_needed_backups(services, &self[id]);
+        let orphaned_backups = self.find_orphaned_backups(services, &self[id]);
         let is_safe = |index: &u64, lock: &Lock| {
             !needed_backups.contains(index) && !self.is_proof_needed(&self[id], lock)
+                || orphaned_backups.contains(index)
                 || services.config.has_defect(Defect::EarlyDrop)
         };
         let locks = self[id].own_state().locks.iter();

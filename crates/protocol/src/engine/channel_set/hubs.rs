@@ -18,7 +18,7 @@ use crate::channel::{
     Transmission,
 };
 use crate::codec::encode;
-use crate::engine::recovery::history_verifier::Source;
+use crate::engine::recovery::history_verifier::{BootIndex, Source};
 use crate::engine::{Defect, Services};
 use crate::funding::{FundingClaim, FundingCondition, OpenedCondition};
 use crate::keys::NodeKey;
@@ -40,8 +40,8 @@ pub(super) struct HubChannels {
     closed: BTreeSet<ChannelId>,
     /// Those that have closed, or at the funder have got a claim, since [`ChannelSet::take_decided_hub_channels`].
     decided: BTreeSet<ChannelId>,
-    /// Whether this boot has marked the channels for a loss of its store (H5).
-    has_noted_loss: bool,
+    /// The boot that found the loss for which this boot has marked the channels (H5).
+    noted_loss_boot: Option<BootIndex>,
 }
 
 /// What a reservation tells its hub channel.
@@ -127,6 +127,10 @@ impl ChannelSet {
         for (key, value) in store.scan_backward(&start, &[start[0] + 1], usize::MAX)? {
             let (record, copy, close_intent) = decode_record(key, &value)?;
             let id = self.insert_hub_channel(services, record, copy, close_intent)?;
+            if self[id].is_hub_end() && !self[id].is_closed() {
+                let is_after_loss = self[id].get_hub().is_some_and(|it| it.record.may_lack_backups);
+                self.start_backup_wait(services, id, is_after_loss);
+            }
             self.expect_hub_answer(services, id);
         }
         Ok(())
@@ -158,9 +162,6 @@ impl ChannelSet {
             self.hubs.decided.insert(id);
         } else {
             services.trace_state(&channel, StateCause::Loaded);
-            if channel.get_hub().is_some_and(|hub| hub.record.may_be_old) {
-                self.backups.start_wait(services);
-            }
         }
         self.hubs.channels.insert(id, channel);
         self.touch(id);
@@ -199,7 +200,8 @@ impl ChannelSet {
             let is_hub_end = channel.is_hub_end();
             channel.get_hub_mut().expect("it is a hub channel").record.may_be_old = is_hub_end;
             if is_hub_end {
-                self.backups.start_wait(services);
+                let is_after_loss = services.history_verifier.get_old_store_boot().is_some();
+                self.start_backup_wait(services, id, is_after_loss);
             }
             self.expect_hub_answer(services, id);
         }
@@ -325,10 +327,12 @@ impl ChannelSet {
     /// Once this boot knows of a lost or restored store, makes each channel of which this node is the hub
     /// resume and wait for its last hop, and withdraws the unsigned forwards of their locks (H5).
     pub fn suspend_hub_channels_after_loss(&mut self, services: &Services) {
-        if self.hubs.has_noted_loss || !services.history_verifier.has_old_store() {
+        let verifier = &services.history_verifier;
+        let loss_boot = verifier.get_old_store_boot();
+        if self.hubs.noted_loss_boot == loss_boot || !verifier.has_old_store() {
             return;
         }
-        self.hubs.has_noted_loss = true;
+        self.hubs.noted_loss_boot = loss_boot;
         let open = self.hubs.channels.values().filter(|it| it.is_hub_end() && !it.is_closed());
         let ids = BTreeSet::from_iter(open.map(|channel| channel.id));
         for id in &ids {
@@ -336,7 +340,10 @@ impl ChannelSet {
             channel.get_hub_mut().expect("it is a hub channel").record.may_be_old = true;
             channel.is_dirty = true;
             self.start_hub_resume(*id);
-            self.backups.start_wait(services);
+            // A list stays restored until a ledger sync, and its first boot has started the wait.
+            if loss_boot == Some(verifier.get_current_boot()) {
+                self.start_backup_wait(services, *id, true);
+            }
         }
         if ids.is_empty() || services.config.has_defect(Defect::HubTrustsOldDisk) {
             return;

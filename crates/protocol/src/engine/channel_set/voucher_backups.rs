@@ -1,4 +1,4 @@
-//! Keeps a hub's vouchers on its next channels, and reads them back after a disk loss (H5d, H6a to H6c).
+//! Keeps a hub's vouchers on its next channels, and reads them back after a disk loss (H5d, H5e, H6a to H6d).
 //!
 //! A forward holds the voucher of its time, and after its settlement the proof. So the newest backup and the proofs
 //! of the locks that it lists make the hub's whole claim.
@@ -11,6 +11,7 @@ use meshpay_base::Instant;
 
 use super::ChannelSet;
 use crate::channel::{Channel, KnownLock};
+use crate::engine::recovery::history_verifier::BootIndex;
 use crate::engine::{Defect, Services};
 use crate::funding::{FundingClaim, VoucherBackup, get_claim_total};
 use crate::limits::MAX_BACKUP_COUNT;
@@ -18,7 +19,7 @@ use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause};
 use crate::route::RoutedLock;
 use crate::terms::Condition;
 
-/// How long a hub with an old store waits for the channels that may hold a backup (H5d). Without a timeout, one
+/// How long a hub waits for the channels that may hold a backup (H5d, H5e). Without a timeout, one
 /// absent peer would freeze the money of every funder.
 const BACKUP_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -27,12 +28,16 @@ pub(super) struct BackupRecovery {
     /// Each hub channel, with each ledger channel on which a boot, a resume or an outcome has shown a backup of it.
     locations: BTreeSet<(ChannelId, ChannelId)>,
     wait: BackupWait,
+    /// The hub channels whose funding locks do not end during `wait` (H5e).
+    waiting_ids: BTreeSet<ChannelId>,
+    /// Whether one of `waiting_ids` has `may_lack_backups`, so that `wait` also covers unknown channels (H5d).
+    is_after_loss: bool,
 }
 
 /// The wait of this boot for the channels that may hold a backup.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 enum BackupWait {
-    /// No hub channel may be old, or the wait has ended.
+    /// No earlier boot has used a hub channel, or the wait has ended.
     #[default]
     None,
     /// The next commit sets the deadline.
@@ -44,20 +49,37 @@ impl BackupRecovery {
     pub fn get_deadline(&self) -> Option<Instant> {
         if let BackupWait::Until(deadline) = self.wait { Some(deadline) } else { None }
     }
-
-    /// Starts the wait for a hub channel that may be old, unless the store has never been rolled back.
-    pub fn start_wait(&mut self, services: &Services) {
-        let verifier = &services.history_verifier;
-        if self.wait == BackupWait::None
-            && (verifier.has_old_store() || verifier.get_rollback_boot().is_some())
-            && !services.config.has_defect(Defect::NoBackupWait)
-        {
-            self.wait = BackupWait::Starting;
-        }
-    }
 }
 
 impl ChannelSet {
+    /// Adds the hub channel `id`, which an earlier boot may have used, to the wait. With `is_after_loss`, it also stores
+    /// that the channel forwards nothing until the wait ends (H5d).
+    pub(super) fn start_backup_wait(
+        &mut self,
+        services: &Services,
+        id: ChannelId,
+        is_after_loss: bool,
+    ) {
+        let has_defect = |defect| services.config.has_defect(defect);
+        if has_defect(Defect::NoBackupWait) || !is_after_loss && has_defect(Defect::NoBootWait) {
+            return;
+        }
+        let backups = &mut self.backups;
+        if backups.wait == BackupWait::None || is_after_loss && !backups.is_after_loss {
+            backups.wait = BackupWait::Starting;
+        }
+        backups.waiting_ids.insert(id);
+        backups.is_after_loss |= is_after_loss;
+        self.set_may_lack_backups(id, is_after_loss);
+    }
+
+    fn set_may_lack_backups(&mut self, id: ChannelId, value: bool) {
+        let channel = self.touch(id);
+        let record = &mut channel.get_hub_mut().expect("it is a hub channel").record;
+        let old_value = std::mem::replace(&mut record.may_lack_backups, value);
+        channel.is_dirty |= old_value != value;
+    }
+
     /// Seals the newest voucher of `source` into `forward`, if `source` is a hub channel (H6a). Fails if channel
     /// `next` holds too many backups, and none of `source` that this one can replace.
     pub fn attach_backup(
@@ -203,31 +225,61 @@ impl ChannelSet {
 
     /// Returns whether a next channel may still raise the claim of the hub channel `id` above what its copy shows (H5d).
     pub fn awaits_backups(&self, id: ChannelId) -> bool {
-        let may_be_old = self[id].get_hub().is_some_and(|hub| hub.record.may_be_old);
-        may_be_old && self.backups.wait != BackupWait::None || self.has_unknown_forward(id)
+        self[id].get_hub().is_some_and(|hub| hub.record.may_lack_backups)
+            || self.has_unknown_forward(id)
     }
 
-    /// Ends the wait once every channel has resumed or closed, or at its timeout. With `is_list_restored`, only the
-    /// ledger can show that no channel is missing (S9b).
-    pub fn poll_backup_wait(&mut self, now: Instant, is_list_restored: bool) {
+    /// Returns whether the hub may end the funding lock under the hub channel `id`. Any boot may have started from a disk
+    /// image that only a next channel can expose (H5e).
+    pub fn may_end_funding_lock(&self, id: ChannelId) -> bool {
+        !self.backups.waiting_ids.contains(&id) && !self.awaits_backups(id)
+    }
+
+    /// Ends the wait once every channel has resumed or closed, or at its timeout. After a loss, the channel list must
+    /// also be complete (S9b).
+    pub fn poll_backup_wait(&mut self, services: &Services, now: Instant) {
         let deadline = match self.backups.wait {
             BackupWait::None => return,
             BackupWait::Starting => now + BACKUP_TIMEOUT,
             BackupWait::Until(deadline) => deadline,
         };
-        let is_answered = (self.is_complete || !is_list_restored)
-            && self.iter().all(|channel| channel.is_resumed || channel.is_closed());
+        let awaits_list = self.backups.is_after_loss
+            && services.history_verifier.may_have_old_list()
+            && !services.config.has_defect(Defect::NoWaitForUnknownChannel);
+        let is_answered =
+            !awaits_list && self.iter().all(|channel| channel.is_resumed || channel.is_closed());
         if now < deadline && !is_answered {
             self.backups.wait = BackupWait::Until(deadline);
             return;
         }
-        self.backups.wait = BackupWait::None;
-        let old = self.iter_hub_channels().filter(|channel| {
-            !channel.is_closed() && channel.get_hub().is_some_and(|hub| hub.record.may_be_old)
-        });
-        for id in Vec::from_iter(old.map(|channel| channel.id)) {
-            self.touch(id);
+        (self.backups.wait, self.backups.is_after_loss) = (BackupWait::None, false);
+        for id in std::mem::take(&mut self.backups.waiting_ids) {
+            if self.get(id).is_some() {
+                self.set_may_lack_backups(id, false);
+            }
         }
+    }
+
+    /// Returns the indices of the forwards on `channel` whose hub channel ended before a loss of the store (H6d). Each
+    /// open funding lock gets its hub channel back with the resume or the outcome of its last hop.
+    pub(super) fn find_orphaned_backups(
+        &self,
+        services: &Services,
+        channel: &Channel,
+    ) -> BTreeSet<u64> {
+        let unknown = iter_backup_forwards(channel).filter(|it| self.get(it.0.channel).is_none());
+        let indices = BTreeSet::from_iter(unknown.map(|(_, known)| known.index));
+        let verifier = &services.history_verifier;
+        let has_answered = |other: &Channel| {
+            other.is_resumed
+                || other.is_closed()
+                || services.get_channel_metadata(other.id).resumed_boot
+                    >= verifier.get_rollback_boot().max(Some(BootIndex::MIN))
+        };
+        let is_orphaned = !indices.is_empty()
+            && (!verifier.may_have_old_list() && self.iter().all(has_answered)
+                || services.config.has_defect(Defect::DropUnknownBackup));
+        if is_orphaned { indices } else { BTreeSet::new() }
     }
 }
 

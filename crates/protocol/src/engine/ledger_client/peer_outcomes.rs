@@ -4,7 +4,7 @@ use super::{LedgerClient, update_listing};
 use crate::amount::Amount;
 use crate::channel::Channel;
 use crate::engine::roles::Roles;
-use crate::engine::{Defect, Effect, Scope};
+use crate::engine::{Defect, Effect, Scope, Services};
 use crate::funding::FundingSet;
 use crate::keys::NodeKey;
 use crate::ledger::{
@@ -15,20 +15,28 @@ use crate::message::Message;
 use crate::store::StoreError;
 
 impl LedgerClient {
-    /// Sends `peer` the ledger's statement of each of their closed channels that has a pending lock (S9).
+    /// Sends `peer` the ledger's statement of each of their closed channels that has a pending lock or a backup (S9c).
     pub fn send_closed_channels(&self, scope: &mut Scope<'_>, peer: NodeKey) {
         for channel in scope.channels.iter_with(peer.to_address()) {
-            if channel.peer().key == peer && channel.awaits_ledger() {
-                let statement = self.statements.build_statement(channel);
-                if statement.close.is_some() {
-                    scope.services.send_to(
-                        peer,
-                        &[],
-                        Message::ClosedChannel(Box::new(statement)),
-                        None,
-                    );
-                }
+            if channel.peer().key == peer && (channel.awaits_ledger() || has_peer_backup(channel)) {
+                self.send_statement(scope.services, channel);
             }
+        }
+    }
+
+    /// Answers a handshake of `peer` on channel `id` with the ledger's statement, if its outcome holds a backup (H6e).
+    pub fn send_closed_backups(&self, scope: &mut Scope<'_>, peer: NodeKey, id: ChannelId) {
+        let channel = scope.channels.get(id);
+        if let Some(channel) = channel.filter(|it| it.peer().key == peer && has_peer_backup(it)) {
+            self.send_statement(scope.services, channel);
+        }
+    }
+
+    fn send_statement(&self, services: &mut Services, channel: &Channel) {
+        let statement = self.statements.build_statement(channel);
+        if statement.close.is_some() {
+            let message = Message::ClosedChannel(Box::new(statement));
+            services.send_to(channel.peer().key, &[], message, None);
         }
     }
 
@@ -114,6 +122,12 @@ impl LedgerClient {
         }
         Ok(())
     }
+}
+
+/// Returns whether `channel` is closed, and its outcome holds a voucher backup of the peer (H6a).
+fn has_peer_backup(channel: &Channel) -> bool {
+    channel.is_closed()
+        && channel.iter_locks(channel.peer_side()).any(|it| it.lock.route.get_backup().is_some())
 }
 
 /// Whether each paid lock and each funding claim in `outcome` meets its condition.

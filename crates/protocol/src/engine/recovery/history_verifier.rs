@@ -238,6 +238,17 @@ impl HistoryVerifier {
         self.get_rollback_boot() == Some(self.record.boot) || self.restored_boot.is_some()
     }
 
+    /// Returns the last boot that found the store old or copied, or the channel list restored.
+    pub fn get_old_store_boot(&self) -> Option<BootIndex> {
+        self.get_rollback_boot().max(self.restored_boot)
+    }
+
+    /// Returns whether the channel list is restored or may be part of an exposed disk image, so that it may lack a channel
+    /// (S9b). A boot with an empty store has not started from an image.
+    pub fn may_have_old_list(&self) -> bool {
+        self.restored_boot.is_some() || !self.was_empty && self.may_lack_channel(|| true)
+    }
+
     /// Returns the last boot that found the store copied, or the state of a channel missing.
     pub fn get_rollback_boot(&self) -> Option<BootIndex> {
         self.get_loss_boot().max(self.record.copy_boot)

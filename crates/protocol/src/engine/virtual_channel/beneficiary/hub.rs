@@ -30,7 +30,7 @@ impl IncomingReservation {
         let ignores_locks = scope.services.config.has_defect(Defect::HubEndWithOpenLock);
         if channel.peer_state().is_closing
             && (channel.is_drained() || ignores_locks)
-            && !scope.channels.awaits_backups(channel.id)
+            && scope.channels.may_end_funding_lock(channel.id)
         {
             self.advance_status(BeneficiaryStatus::Closed);
         }
@@ -93,7 +93,7 @@ impl IncomingReservation {
         if is_end_due
             && is_verified
             && channel.is_drained()
-            && !scope.channels.awaits_backups(channel.id)
+            && scope.channels.may_end_funding_lock(channel.id)
         {
             self.advance_status(BeneficiaryStatus::Closed);
         }
