@@ -1,11 +1,14 @@
-# Open: a pruned invoice is reported as lost history
+# A pruned invoice was reported as lost history
 
 **Found by** a tester of the clients.
 
 **Symptom.** After 16,384 later invoices, an intact node said of a cancelled one that it "cannot know whether it was paid: it has lost part of its history".
 
-**Cause,** by a reading of the code. `confirm_no_invoice` takes every id with the node's own tag and no record for a loss, although the node deletes old unpaid invoices.
+**Cause.** `confirm_no_invoice` takes every id with the node's own tag and no record for a loss, although the node deletes old unpaid invoices.
 
-**No fix was tried.** The node could keep a tombstone, or say that the record was deleted or lost.
+**Fix.** A node that has pruned invoices, and knows of no loss or restore, says that it deletes unpaid invoices and keeps paid ones. The code stays `unrecorded`, with exit code 4.
+Answering `not_found` lost: on an undetected old disk it would deny a paid invoice. A tombstone lost, because a till could then grow the store without limit.
 
-**Test.** `pruned_invoice_is_not_reported_as_lost_history` is expected to fail.
+**Cost.** The old status does not return.
+
+**Test.** `pruned_invoice_is_not_reported_as_lost_history`.

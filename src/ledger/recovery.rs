@@ -20,7 +20,7 @@ use super::OperatorArgs;
 use super::exit_code::Unconfirmed;
 use super::transactions::{Account, parse_account, print_balance};
 use crate::amount::parse_amount;
-use crate::console::print_line;
+use crate::console::{print_diagnostic, print_line};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -146,6 +146,9 @@ struct EnterArgs {
     correction: bool,
 }
 
+const REMOVED_PROPOSALS_NOTE: &str = "The recovery has removed every unanswered channel proposal. Their users \
+    repeat `meshpay channel open` or `meshpay town join`; `meshpay town check` names the latter.";
+
 /// One operator's connection to the ledger.
 struct Session {
     client: Client,
@@ -228,6 +231,9 @@ pub async fn run_command(Args { command }: Args) -> anyhow::Result<ExitCode> {
             }
             result => Ok(result?),
         }?;
+    }
+    if matches!(command, Command::End { .. } | Command::Dismiss(_)) {
+        print_diagnostic(REMOVED_PROPOSALS_NOTE);
     }
     print_line(match &status {
         _ if common.json => serde_json::to_string(&status)?,

@@ -21,6 +21,7 @@ use meshpay_ledger::Client;
 use meshpay_ledger::limits::MAX_AGREEMENT_COUNT;
 use meshpay_ledger::provision::{ChannelPlan, Town, build_channel_credits};
 use meshpay_ledger::wire::Deposit;
+use meshpay_ledger::wire::members::Member;
 use meshpay_platform::directory::{
     check_owner, create_private_directory, restrict_homes_directory,
 };
@@ -32,7 +33,9 @@ use rayon::prelude::*;
 
 use self::grants::{Custody, Grants, build_opening, derive_deposit_id};
 use self::lock::{create_homes_lock, lock_homes, lock_ledger_key};
-use self::members::{describe_gaps, describe_role_changes, list_changed_members, store_members};
+use self::members::{
+    RoleOptions, describe_gaps, describe_role_changes, list_changed_members, store_members,
+};
 use self::register::Register;
 use self::table::{Roster, read_roster};
 use self::wallets::{Wallet, find_wallets};
@@ -61,9 +64,8 @@ pub struct SetupArgs {
     /// one omits
     #[arg(long)]
     additional: bool,
-    /// Turn each vendor whose kind is now phone, without daily_takings, into a resident
-    #[arg(long)]
-    demote_vendors: bool,
+    #[command(flatten)]
+    roles: RoleOptions,
     /// The money that the roster should give: all funds and deposits, also those of rows that an
     /// earlier run has applied. Take it from the budget, so that a row of subtotals cannot pass
     #[arg(long, value_name = "AMOUNT", value_parser = parse_amount)]
@@ -130,9 +132,7 @@ pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
             .map_err(anyhow::Error::msg)
             .context("--ledger goes into each config.toml")?,
     );
-    if let Some(changes) =
-        describe_role_changes(&roster, &wallets, &grants.members, args.demote_vendors)
-    {
+    for changes in describe_role_changes(&roster, &wallets, &grants.members, args.roles) {
         print_diagnostic(format!("warning: {changes}"));
     }
     print_line(format!("It creates {new_money} of new money."))?;
@@ -167,15 +167,16 @@ pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
         // After an interruption, a later run recognizes a credit only if the ledger knows the channel's other end.
         let ends: HashSet<_> = planned.iter().flat_map(|it| it.parties).map(|it| it.key).collect();
         let mut new_members =
-            list_changed_members(&roster, &wallets, &[], &grants.members, args.demote_vendors);
+            list_changed_members(&roster, &wallets, &[], &grants.members, args.roles);
         new_members.retain(|it| ends.contains(&it.key) && !grants.is_known_wallet(&it.key));
+        new_members.iter_mut().for_each(|it| it.version = Member::PROVISIONAL_VERSION);
         let mut stored_members = grants.members.clone();
         stored_members.extend(new_members.iter().map(|it| (it.key, it.clone())));
         store_members(new_members, &client, &operator).await?;
         // The money precedes the plan, so that no wallet accepts a channel from its other funds.
         fund_accounts(&roster, &wallets, &planned, &client, &operator).await?;
         let members =
-            list_changed_members(&roster, &wallets, &planned, &stored_members, args.demote_vendors);
+            list_changed_members(&roster, &wallets, &planned, &stored_members, args.roles);
         store_members(members, &client, &operator).await?;
         for plans in town.channels.chunks(MAX_AGREEMENT_COUNT) {
             let batch = town.sign_agreements(plans);

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 
 use anyhow::ensure;
-use meshpay_ledger::wire::members::remove_superseded_members;
 use meshpay_protocol::Amount;
 use meshpay_protocol::town::Role;
 use meshpay_runtime::model::get_variant_name;
@@ -44,11 +43,9 @@ async fn print_findings(args: CheckArgs) -> anyhow::Result<Outcome> {
     let mut members = client.list_members(&operator).await?;
     let accounts = client.list_accounts(&operator).await?;
     let account_keys = BTreeSet::from_iter(accounts.iter().map(|account| account.key));
-    remove_superseded_members(
-        &mut members,
-        |it| &it.member.name,
-        |it| account_keys.contains(&it.member.key) || it.last_report.is_some(),
-    );
+    members.retain(|it| {
+        !it.member.is_abandoned(account_keys.contains(&it.member.key), it.last_report.is_some())
+    });
     ensure!(
         !members.is_empty(),
         "the ledger has no roster; run `meshpay ledger setup` with the town's roster"

@@ -143,7 +143,8 @@ fn describe_membership(membership: &Membership) -> Vec<String> {
     if accepted_cents > membership.account_cents {
         lines.push(format!(
             "The accepted channels take {}, but the account holds {}. The roster credits each \
-             deposit only once, so pay the difference in at the ledger's operator.",
+             deposit only once, so pay the difference in at the ledger's operator. If the ledger \
+             has lost records, the operator must repeat the roster instead.",
             format_amount(accepted_cents),
             format_amount(membership.account_cents)
         ));

@@ -41,6 +41,9 @@ pub(super) async fn show_history(context: &Context, args: HistoryArgs) -> anyhow
     let client = context.create_client(Duration::ZERO)?;
     let times = args.days.to_times()?;
     if args.csv {
+        let takings = client.get_takings(times.clone().unwrap_or(0..u64::MAX)).await?;
+        let warnings = takings.coded_warnings.iter().filter_map(|it| describe_gap(&it.code));
+        context.printer.print_warnings(&Vec::from_iter(warnings));
         if let Err(error) = export_csv(&client, times).await {
             ignore_broken_pipe(Err(error.downcast::<io::Error>()?))?;
         }
@@ -69,6 +72,16 @@ pub(super) async fn show_history(context: &Context, args: HistoryArgs) -> anyhow
         context.printer.print_note(&format!("Older entries: add --before {before}"));
     }
     Ok(Outcome::Success)
+}
+
+/// Returns the warning of an export whose span has takings with the warning `code`.
+fn describe_gap(code: &str) -> Option<String> {
+    let cause = match code {
+        "takings_incomplete" => "has lost history",
+        "takings_unverified" => "was restored, and not all of its peers have answered",
+        _ => return None,
+    };
+    Some(format!("This wallet {cause}, so this export may lack payments."))
 }
 
 fn describe_entry(entry: &HistoryEntry, payees: &Payees) -> [String; 6] {

@@ -7,7 +7,9 @@ use anyhow::Context as _;
 use meshpay_daemon::qr;
 use meshpay_protocol::Identity;
 use meshpay_protocol::text::{Contact, attach_name};
-use meshpay_runtime::model::{Channel, LedgerRoute, format_amount, get_variant_name};
+use meshpay_runtime::model::{
+    Channel, ChannelPhase, LedgerRoute, RefillStatus, format_amount, get_variant_name,
+};
 use meshpay_runtime::{TokenFile, TokenScope};
 use serde_json::json;
 
@@ -84,6 +86,12 @@ pub fn describe_locks(channel: &Channel) -> impl Iterator<Item = String> {
     })
 }
 
+fn describe_refused_refill(channel: &Channel) -> Option<String> {
+    let refill = channel.refill.as_ref().filter(|it| it.status == RefillStatus::Refused)?;
+    (channel.phase != ChannelPhase::Closed)
+        .then(|| format!("Channel {}: {}", channel.id, refill.explanation))
+}
+
 fn describe_ledger_route(route: LedgerRoute) -> &'static str {
     match route {
         LedgerRoute::Direct => "this device's own connection",
@@ -98,7 +106,14 @@ pub(super) async fn show_node(context: &Context) -> anyhow::Result<Outcome> {
     let (info, payments) = tokio::try_join!(client.get_info(), client.list_active_payments())?;
     let warnings = match context.printer.is_json {
         true => Vec::new(),
-        false => client.get_funds().await?.warnings,
+        false => {
+            let (funds, channels) = tokio::try_join!(client.get_funds(), client.list_channels())?;
+            funds
+                .warnings
+                .into_iter()
+                .chain(channels.iter().filter_map(describe_refused_refill))
+                .collect()
+        }
     };
     let payees = Payees::load(context)?;
     context.printer.print_result(&json!({ "node": info, "active_payments": payments }), || {

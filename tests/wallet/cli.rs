@@ -9,6 +9,7 @@ pub mod failed_payments;
 pub mod failures;
 pub mod fee_verdicts;
 pub mod funds;
+mod omitted_warnings;
 pub mod outcomes;
 pub mod own_address;
 pub mod owned;

@@ -11,4 +11,5 @@ mod old_ledger;
 mod page;
 mod parts;
 mod takings;
+mod town;
 mod upgrades;

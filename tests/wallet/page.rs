@@ -10,6 +10,7 @@ pub mod refills;
 pub mod refunds;
 pub mod repeats;
 pub mod report;
+pub mod results;
 pub mod scanner;
 pub mod shortages;
 pub mod statements;

@@ -3,6 +3,7 @@
 mod check;
 pub mod fixture;
 mod join;
+mod members;
 mod page;
 mod plan;
 mod recovery;

@@ -1,7 +1,7 @@
 // Calls to the node's HTTP API, and the notice that the node does not answer.
 
 import { translate, translateMessage } from "./language.js";
-import { fetchFromNode } from "./signature.js";
+import { fetchFromNode, isTill } from "./signature.js";
 
 const POLL_INTERVAL_MS = 1000;
 /** How long a call may be unanswered, beyond the wait that it asks for, before the page says so. */
@@ -81,9 +81,15 @@ export async function callApi(path, signal, body, method = body ? "POST" : "GET"
   // Without a token, the refusal is made up by the page and has no body.
   const summary = content?.summary ?? { code: "error_unauthorized", parameters: {}, text: "" };
   const code = response.status === 401 ? "unauthorized" : content?.code;
+  // The owner's link can spend, so a till is not sent to it.
+  const isRevokedTill = code === "unauthorized" && isTill();
   const error = response.ok
     ? null
-    : new ApiError(code, translateMessage(summary).text, content.message);
+    : new ApiError(
+        code,
+        isRevokedTill ? translate("till.invalid_link") : translateMessage(summary).text,
+        content.message,
+      );
   if (!error?.isTransient) {
     setOutage("");
   }

@@ -18,7 +18,12 @@ import { createWarningCards, formatMessage } from "./messages.js";
 import { createBadge, formatNode } from "./payees.js";
 import { createEndedPaymentSlot, createPaymentCard, loadPayments } from "./payment.js";
 import { createPowerSwitch } from "./power.js";
-import { createAutomaticSwitch, createReservationCard } from "./reservations.js";
+import {
+  createAutomaticSwitch,
+  createReservationCard,
+  listFailedReservations,
+} from "./reservations.js";
+import { reservationTracker } from "./results.js";
 import { createJoinCards, MEMBERSHIP_PATH } from "./town.js";
 
 const RECENT_ENTRY_COUNT = 3;
@@ -142,6 +147,7 @@ async function loadBalance(signal) {
     reservations: reservations
       .filter(({ is_outgoing, failure }) => is_outgoing && !failure)
       .map((it) => ({ ...it, unredeemed_cents: 0 })),
+    failedReservations: listFailedReservations(reservations),
     entries,
     membership,
   };
@@ -174,7 +180,11 @@ export function showBalance(root, signal) {
     all.map((it) => createPaymentCard(it, signal)),
   );
   const endedSlot = createEndedPaymentSlot(signal);
-  root.append(endedSlot.element);
+  const failedSlot = reservationTracker.createResultSlot(
+    translate("reservations.failed"),
+    createReservationCard,
+  );
+  root.append(endedSlot.element, failedSlot.element);
   const showParts = addSection(translate("balance.parts"), createPartCards);
   const showLocks = addSection(translate("balance.locked"), (/** @type {Channel[]} */ all) =>
     all.flatMap(createLockCards).slice(0, MAX_LISTED_COUNT),
@@ -209,6 +219,7 @@ export function showBalance(root, signal) {
     channels,
     payments,
     reservations,
+    failedReservations,
     entries,
     membership,
   }) => {
@@ -217,6 +228,7 @@ export function showBalance(root, signal) {
     showTotals([funds, payees]);
     showPayments(payments.active);
     endedSlot.showData(payments.ended);
+    failedSlot.showData(failedReservations);
     showParts(funds.parts);
     showLocks(channels);
     showPeers(peers);

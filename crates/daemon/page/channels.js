@@ -96,6 +96,25 @@ function createRefillControl({ id, depositCents }) {
 }
 
 /**
+ * Returns a warning if the queued refills exceed the account. It may have been funded since the last
+ * sync, so the form does not refuse them.
+ * @param {Channel[]} channels
+ * @param {AbortSignal} signal
+ */
+async function loadRefillWarning(channels, signal) {
+  const amount_cents = channels.reduce((sum, it) => sum + (it.refill?.amount_cents ?? 0), 0);
+  if (amount_cents === 0) {
+    return null;
+  }
+  /** @type {Info} */
+  const { balance } = await callApi("/v1/info", signal);
+  const { account_cents } = balance;
+  return amount_cents > account_cents
+    ? translate("channels.account_short", { amount_cents, account_cents })
+    : null;
+}
+
+/**
  * @param {Channel} channel
  * @param {HTMLElement} refillControl
  */
@@ -149,6 +168,7 @@ export function showChannels(root, signal) {
     return {
       channels: channels.slice(0, MAX_LISTED_COUNT),
       channelCount: channels.length,
+      refillWarning: await loadRefillWarning(channels, signal),
       count: incoming.length,
       reservations: incoming.slice(0, MAX_LISTED_COUNT),
     };
@@ -157,7 +177,7 @@ export function showChannels(root, signal) {
   // A payment redraws its channel's card, and must not clear a form that is being filled in.
   const createRefillControls = createElementCache(createRefillControl);
   /** @param {Awaited<ReturnType<typeof load>>} data */
-  const show = ({ channels, channelCount, count, reservations }) => {
+  const show = ({ channels, channelCount, refillWarning, count, reservations }) => {
     const controls = createRefillControls(
       channels.map(({ id, own_deposit_cents, refill }) => ({
         id,
@@ -168,6 +188,7 @@ export function showChannels(root, signal) {
     setChildren(
       root,
       channels.length === 0 && createText(hint),
+      refillWarning && createCard("warning", refillWarning),
       ...channels.map((channel, index) => createChannelCard(channel, controls[index])),
       channelCount > channels.length &&
         createText(

@@ -21,16 +21,32 @@ function convertDigit(digit) {
 }
 
 /**
- * Returns the cents of a text such as `2`, `2.`, `.5` or `2,50`, in the digits of any script.
+ * Whole units with one kind of group separator, or with none, and at most two decimals. Indian
+ * notation has groups of two before the last.
+ */
+const AMOUNT_PATTERN =
+  /^(?=\D?\d)(?<units>\d*|\d{1,3}(?<group>[., ])(?:\d{2,3}\k<group>)*\d{3})(?:(?<mark>[.,])(?<decimals>\d{0,2}))?$/;
+const MAX_UNIT_DIGIT_COUNT = 10;
+
+/**
+ * Returns the cents of a text such as `2`, `2.`, `.5`, `2,50`, `1 000` or `1,250.00`, in the digits
+ * of any script. It refuses `1.250`, whose mark could start decimals or a group.
  * @param {string} text
  */
 export function parseAmount(text) {
-  const ascii = text.trim().replace(/\p{Nd}/gu, convertDigit);
-  const match = /^(?=\D?\d)(\d{0,10})(?:[.,٫،．，。](\d{0,2}))?$/.exec(ascii);
-  if (!match) {
+  const ascii = text
+    .trim()
+    .replace(/\p{Nd}/gu, convertDigit)
+    .replace(/[٫．。]/g, ".")
+    .replace(/[،，]/g, ",")
+    .replace(/[\s'’٬]/g, " ");
+  const { units, group, mark, decimals = "" } = AMOUNT_PATTERN.exec(ascii)?.groups ?? {};
+  const digits = units?.replace(/\D/g, "");
+  const isAmbiguous = group && (mark ? mark === group : /^\d+[.,]\d+$/.test(units));
+  if (digits === undefined || digits.length > MAX_UNIT_DIGIT_COUNT || isAmbiguous) {
     throw new Error(translate("error.amount", { text }));
   }
-  return Number(`${match[1]}${(match[2] ?? "").padEnd(2, "0")}`);
+  return Number(`${digits}${decimals.padEnd(2, "0")}`);
 }
 
 /** Prefers the browser's regional variant of the page's language. */

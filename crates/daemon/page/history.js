@@ -3,13 +3,26 @@
 import { callApi, watchData } from "./api.js";
 import { createCodeDisclosure } from "./codes.js";
 import { createButton, createForm } from "./controls.js";
-import { createCard, createElementCache, createRow, createText, setChildren } from "./dom.js";
+import {
+  createCard,
+  createElement,
+  createElementCache,
+  createRow,
+  createSection,
+  createSlot,
+  createText,
+  setChildren,
+} from "./dom.js";
 import { formatAmount, formatTime } from "./format.js";
 import { translate } from "./language.js";
 import { createFailureCard } from "./messages.js";
 import { beginOrder } from "./pay.js";
 import { createBadge } from "./payees.js";
+import { createPaymentCard } from "./payment.js";
 import { isTill } from "./signature.js";
+
+/** The most running payments that are shown. A batch has thousands. */
+const MAX_ACTIVE_COUNT = 12;
 
 /**
  * @param {string} receipt
@@ -81,6 +94,12 @@ function createHistoryCards(page, signal) {
  * @type {View}
  */
 export function showHistory(root, signal) {
+  const activeSlot = createSlot((/** @type {Payment[]} */ payments) => {
+    const cards = payments.map((payment) => createPaymentCard(payment, signal));
+    return [createSection(translate("payment.active"), cards)];
+  });
+  const list = createElement("div", {});
+  setChildren(root, activeSlot.element, list);
   let newestShown = "";
   /** @param {HistoryPage} page */
   const show = (page) => {
@@ -89,11 +108,24 @@ export function showHistory(root, signal) {
     const added = page.entries.slice(0, index);
     // A refund also changes the entry that it returns.
     if (index >= 0 && !added.some((entry) => entry.refund_of)) {
-      root.prepend(...added.map((entry) => createEntryCard(entry, signal)));
+      list.prepend(...added.map((entry) => createEntryCard(entry, signal)));
     } else {
       const hint = page.entries.length === 0 && createText(translate("history.empty"));
-      setChildren(root, hint, ...createHistoryCards(page, signal));
+      setChildren(list, hint, ...createHistoryCards(page, signal));
     }
   };
-  return watchData(() => callApi("/v1/history", signal), show, signal);
+  const load = async () => {
+    /** @type {Payment[]} */
+    const active = await callApi("/v1/payments", signal);
+    // Read second, so that a payment that ends meanwhile is in at least one of the two lists.
+    /** @type {HistoryPage} */
+    const page = await callApi("/v1/history", signal);
+    return { active: active.slice(0, MAX_ACTIVE_COUNT), page };
+  };
+  /** @param {Awaited<ReturnType<typeof load>>} data */
+  const showData = ({ active, page }) => {
+    activeSlot.showData(active);
+    show(page);
+  };
+  return watchData(load, showData, signal);
 }

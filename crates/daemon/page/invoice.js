@@ -248,6 +248,10 @@ export async function followInvoice(root, signal, id, showForm) {
     sessionStorage.removeItem(INVOICE_KEY);
     showForm();
   };
+  const keepInvoice = () => {
+    invoiceTracker.addId(id);
+    leave();
+  };
   /** @param {string} nextId */
   const follow = (nextId) => {
     invoiceTracker.removeId(id);
@@ -339,7 +343,7 @@ export async function followInvoice(root, signal, id, showForm) {
             createForm(translate("invoice.replace"), () => replaceInvoice(invoice)),
           createButton(
             hasEnded ? translate("invoice.new_request") : translate("invoice.back"),
-            leave,
+            hasEnded ? leave : keepInvoice,
           ),
           !hasEnded && createButton(translate("invoice.cancel"), () => abandon(invoice.status)),
         );

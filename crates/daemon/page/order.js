@@ -107,7 +107,7 @@ export function listManualReservations(reservations, payeeKey) {
 export async function loadOrder(source, amountCents, signal) {
   /** @type {HistoryPage} */
   const newest = await callApi("/v1/history?limit=1", signal);
-  const startSequence = (newest.entries[0]?.sequence ?? -1) + 1;
+  const lastEntry = newest.entries.at(0);
   /** @type {[Awaited<ReturnType<typeof loadActivity>>, Funds, Info]} */
   const [activity, funds, info] = await Promise.all([
     loadActivity(source, null, Number.MAX_SAFE_INTEGER, signal),
@@ -120,7 +120,7 @@ export async function loadOrder(source, amountCents, signal) {
   }
   const reservedCents = funds.peers.find(({ key }) => key === payee_key)?.reserved_cents ?? 0;
   const payableCents = findPayableCents(funds, payee_key);
-  return { ...activity, reservedCents, payableCents, source, amountCents, funds, startSequence };
+  return { ...activity, reservedCents, payableCents, source, amountCents, funds, lastEntry };
 }
 
 /**
@@ -130,7 +130,8 @@ export async function loadOrder(source, amountCents, signal) {
  * @returns {Promise<Order>}
  */
 export async function refreshOrder(order) {
-  const { source, refund, startSequence } = order;
+  const { source, refund, lastEntry } = order;
+  const startSequence = (lastEntry?.sequence ?? -1) + 1;
   const activity = await loadActivity(source, refund, startSequence, null).catch((error) => {
     throw new ApiError(
       "unavailable",
@@ -188,7 +189,13 @@ export function hasNewPayment(shown, current) {
   const listIds = (order) =>
     [order.target.payment, ...Object.values(listSimilarPayments(order)).flat()].map((it) => it?.id);
   const shownIds = listIds(shown);
-  return listIds(current).some((id) => id && !shownIds.includes(id));
+  // After a restart the node counts old entries as recent. One with an older store lacks `lastEntry`.
+  const { sequence, time, id } = shown.lastEntry ?? {};
+  const oldIndex = current.entries.findIndex(
+    (it) => it.sequence === sequence && it.time === time && it.id === id,
+  );
+  const entries = oldIndex < 0 ? current.entries : current.entries.slice(0, oldIndex);
+  return listIds({ ...current, entries }).some((it) => it && !shownIds.includes(it));
 }
 
 /**

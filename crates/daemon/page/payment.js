@@ -9,6 +9,8 @@ import { createFailureCard } from "./messages.js";
 import { createBadge, formatNode, formatShortAddress } from "./payees.js";
 import { paymentTracker } from "./results.js";
 
+const MAX_TRACKED_PENDING_COUNT = 3;
+
 /** The class of each status. */
 const STATUS_CLASSES = {
   pending: "pending",
@@ -53,8 +55,9 @@ export function createPaymentCard(payment, signal) {
 export async function loadPayments(signal) {
   /** @type {Payment[]} */
   const active = await callApi("/v1/payments", signal);
-  // A pending payment ends by its deadline, and a batch has many.
-  for (const { id } of active.filter(({ status }) => status !== "pending")) {
+  // A batch has many pending payments, and reports their results itself.
+  const isBatch = active.length > MAX_TRACKED_PENDING_COUNT;
+  for (const { id } of active.filter(({ status }) => status !== "pending" || !isBatch)) {
     paymentTracker.addId(id);
   }
   /** @type {Payment[]} */

@@ -15,6 +15,7 @@ import { translate } from "./language.js";
 import { createFailureCard } from "./messages.js";
 import { checkPayeeName, holdSpendingLock, listManualReservations, refreshOrder } from "./order.js";
 import { createBadge, formatNode } from "./payees.js";
+import { reservationTracker } from "./results.js";
 
 const OPENING_POLL_INTERVAL_MS = 200;
 const REQUEST_KEY = "reservation";
@@ -58,6 +59,20 @@ export function createReservationCard(reservation) {
         createForm(translate("reservations.close"), close),
       ),
   );
+}
+
+/**
+ * Returns those of `reservations` that this tab has shown as opening, and that have failed since.
+ * @param {Reservation[]} reservations
+ */
+export function listFailedReservations(reservations) {
+  for (const { id, is_outgoing, is_automatic, phase } of reservations) {
+    if (is_outgoing && !is_automatic && phase === "opening") {
+      reservationTracker.addId(id);
+    }
+  }
+  const ids = reservationTracker.listIds();
+  return reservations.filter(({ id, failure }) => failure && ids.includes(id));
 }
 
 /**
@@ -205,6 +220,7 @@ export async function followReservation(root, signal, { request, payeeKey, earli
   };
   let reservation = await findReservation();
   while (isWaiting && reservation?.phase === "opening") {
+    reservationTracker.addId(reservation.id);
     await sleep(signal, OPENING_POLL_INTERVAL_MS);
     reservation = await findReservation();
   }
@@ -214,6 +230,7 @@ export async function followReservation(root, signal, { request, payeeKey, earli
     return createCard("warning", advice);
   }
   if (reservation.failure) {
+    reservationTracker.removeId(reservation.id);
     return createFailureNotice(request, reservation.failure, signal);
   }
   const { phase } = reservation;

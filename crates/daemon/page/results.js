@@ -1,4 +1,4 @@
-// Keeps the result of a payment or a sale visible that was undecided when the user left its screen.
+// Keeps the result of a payment, a sale or a reservation that was undecided when the user left its screen.
 
 import { ApiError } from "./api.js";
 import { createButton } from "./controls.js";
@@ -68,8 +68,9 @@ function createTracker(storageKey) {
     });
     return slot;
   };
-  return { addId, removeId, loadUnlisted, createResultSlot };
+  return { listIds, addId, removeId, loadUnlisted, createResultSlot };
 }
 
 export const paymentTracker = createTracker("undecided-payments");
+export const reservationTracker = createTracker("opening-reservations");
 export const invoiceTracker = createTracker("undecided-invoices");

@@ -9,6 +9,7 @@ import {
   createRow,
   createSection,
   createSlot,
+  createText,
   setChildren,
 } from "./dom.js";
 import { formatAmount, formatClockTime, parseAmount } from "./format.js";
@@ -284,6 +285,7 @@ function showInvoiceForm(root, signal) {
     setChildren(
       newestSlot,
       createRow(label, newest ? `+${formatAmount(newest.amount_cents)}` : null),
+      newest?.refunded_by && createText(translate("history.refunded"), "warning"),
     );
     // Drawn only for a new name, so that the code stays open while payments arrive.
     if (name !== shownName) {

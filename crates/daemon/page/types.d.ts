@@ -279,8 +279,8 @@ interface Order {
   payableCents: number;
   /** The most that one payment can take from the reservations at the payee. */
   reservedCents: number;
-  /** The sequence of the first history entry after the confirmation was loaded. */
-  startSequence: number;
+  /** The newest history entry before the confirmation was loaded. */
+  lastEntry: HistoryEntry | undefined;
   activePayments: Payment[];
   /** The reservations that the user has requested at the payee. */
   reservations: Reservation[];

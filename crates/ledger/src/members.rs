@@ -16,7 +16,6 @@ use crate::records::{Channel, RecordKey, Stage};
 use crate::state::LedgerState;
 use crate::wire::members::{
     Member, MemberSummary, PendingChannel, ReadinessReport, ReplacedChannel,
-    remove_superseded_members,
 };
 
 /// An unchanged report is stored this rarely, so that most syncs write nothing.
@@ -59,26 +58,35 @@ impl LedgerState {
             let peer_name = (!is_anonymous).then(|| peer.name.clone());
             Some(PlannedChannel { opening: opening.clone(), peer_name, peer_role: peer.role })
         };
-        let describe_entry = |key| {
-            let Member { key, name, role, .. } = &self.members.by_key[key];
-            DirectoryEntry { key: *key, name: name.clone(), role: *role }
+        let listed_keys = match member.role {
+            Role::Resident => &self.list_unplanned_vendors(member),
+            Role::Vendor | Role::Kiosk => &self.members.directory,
         };
-        let mut directory = match member.role {
-            Role::Resident => Vec::new(),
-            Role::Vendor | Role::Kiosk => {
-                self.members.directory.iter().map(describe_entry).collect()
-            }
+        let listed = listed_keys.iter().map(|key| &self.members.by_key[key]);
+        let is_abandoned = |it: &Member| {
+            let has_report = self.members.reports.contains_key(&it.key);
+            it.is_abandoned(self.accounts.contains_key(&it.key), has_report)
         };
-        let is_used = |entry: &DirectoryEntry| {
-            self.accounts.contains_key(&entry.key) || self.members.reports.contains_key(&entry.key)
-        };
-        remove_superseded_members(&mut directory, |entry| &entry.name, is_used);
+        let directory = (listed.filter(|it| !is_abandoned(it)))
+            .map(|it| DirectoryEntry { key: it.key, name: it.name.clone(), role: it.role })
+            .collect();
         Membership {
             name: member.name.clone(),
             role: member.role,
             channels: member.openings.iter().filter_map(describe_channel).collect(),
             directory,
         }
+    }
+
+    /// The vendors with which `member` has a channel and no planned one. A closed channel counts, so that a
+    /// close does not change the membership.
+    fn list_unplanned_vendors(&self, member: &Member) -> BTreeSet<NodeKey> {
+        let openings = self.iter_channels(&member.key).map(|channel| channel.get_opening());
+        let peers = openings.filter_map(|opening| find_peer(opening, member.key));
+        peers
+            .filter(|peer| self.members.by_key.get(peer).is_some_and(|it| it.role == Role::Vendor))
+            .filter(|peer| member.openings.iter().all(|it| it.find_side(peer).is_none()))
+            .collect()
     }
 }
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 use meshpay_base::{Address, NodeKind, Timestamp};
 pub use meshpay_protocol::clock::{ClockError, ClockReference};
 use meshpay_protocol::limits::MAX_TIMEOUT;
+use meshpay_protocol::limits::RETAINED_INVOICE_COUNT;
 use meshpay_protocol::text::TextError;
 use meshpay_protocol::{
     Amount, ChannelId, HistoryEntry, InvoiceId, InvoiceLinks, InvoiceRecord, InvoiceStatus,
@@ -452,6 +453,12 @@ pub enum ApiError {
     /// The node has no record with this id, but its history is lost or not verified yet.
     #[error("this wallet has no record of {subject} {id}, but cannot know whether it was paid: {}", describe_history(*.history))]
     Unrecorded { subject: &'static str, id: String, history: HistoryState },
+    /// The node has no record of its own invoice, and knows of no loss. It deletes old unpaid invoices.
+    #[error(
+        "this wallet no longer has invoice {0}. It deletes an unpaid invoice after {RETAINED_INVOICE_COUNT} later \
+         ones, and keeps every paid one unless it is restored from an old copy"
+    )]
+    PrunedInvoice(InvoiceId),
     /// No reservation has this id.
     #[error("no reservation has id {0}")]
     UnknownReservation(ReservationId),

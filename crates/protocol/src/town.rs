@@ -33,7 +33,7 @@ pub struct Membership {
     /// The channels that the operator has funded and cannot sign for, opened or not.
     #[n(2)]
     pub channels: Vec<PlannedChannel>,
-    /// The town's kiosks and vendors. It is empty for a resident.
+    /// The town's kiosks and vendors. A resident gets only the vendors of its unplanned channels.
     #[n(3)]
     pub directory: Vec<DirectoryEntry>,
 }

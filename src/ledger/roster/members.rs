@@ -19,14 +19,24 @@ use super::wallets::Wallet;
 const BATCH_SIZE: usize = 32;
 const MAX_EXAMPLE_COUNT: usize = 3;
 
+/// The changes of a role that need the operator's confirmation, since a roster may be older than that role.
+#[derive(Clone, Copy, clap::Args)]
+pub struct RoleOptions {
+    /// Turn each vendor whose kind is now phone, without daily_takings, into a resident
+    #[arg(long)]
+    demote_vendors: bool,
+    /// Turn each resident that --demote-vendors has made, and that this roster lists as a vendor, into one again
+    #[arg(long)]
+    promote_vendors: bool,
+}
+
 /// Lists the members whose record differs from the `stored` one. A roster may omit what an earlier one said.
-/// A vendor becomes a resident only with `demotes_vendors`, since `roster` may be older than that role.
 pub fn list_changed_members(
     roster: &Roster,
     wallets: &[Wallet],
     planned: &[Opening],
     stored: &HashMap<NodeKey, Member>,
-    demotes_vendors: bool,
+    options: RoleOptions,
 ) -> Vec<Member> {
     let mut openings_by_key = HashMap::<_, Vec<_>>::new();
     for opening in planned {
@@ -41,20 +51,23 @@ pub fn list_changed_members(
         let mut additions = openings_by_key.remove(&key).unwrap_or_default();
         additions.retain(|opening| !openings.contains(opening));
         openings.extend(additions.into_iter().cloned());
-        let inherited = old.filter(|_| !(demotes_vendors && row.is_resident()));
+        let is_demoted = old.is_some_and(|old| match old.role {
+            Role::Vendor => options.demote_vendors && row.is_resident(),
+            _ => old.is_demoted() && !(options.promote_vendors && row.has_sales()),
+        });
+        let inherited = old.filter(|it| !it.is_demoted());
         let (daily_takings, max_takings) = match (row.daily_takings, inherited) {
+            _ if is_demoted => (Amount::ZERO, Some(Amount::ZERO)),
             (Amount::ZERO, Some(old)) => (old.daily_takings, old.max_takings),
             (amount, _) => (amount, Some(row.max_takings).filter(|it| *it > Amount::ZERO)),
         };
-        let is_vendor = row.is_vendor
-            || daily_takings > Amount::ZERO
-            || inherited.is_some_and(|it| it.role == Role::Vendor);
+        let is_vendor = row.has_sales() || inherited.is_some_and(|it| it.role == Role::Vendor);
         let role = match wallet.contact.kind {
             NodeKind::Kiosk => Role::Kiosk,
-            NodeKind::Phone if is_vendor => Role::Vendor,
+            NodeKind::Phone if is_vendor && !is_demoted => Role::Vendor,
             NodeKind::Phone => Role::Resident,
         };
-        let version = old.map_or(0, |it| it.version);
+        let version = old.map_or(Member::PROVISIONAL_VERSION, |it| it.version);
         let member = Member {
             key,
             version,
@@ -64,34 +77,44 @@ pub fn list_changed_members(
             openings,
             max_takings,
         };
-        (old != Some(&member)).then_some(Member { version: version + 1, ..member })
+        (old != Some(&member) || member.is_provisional())
+            .then_some(Member { version: version + 1, ..member })
     });
     members.collect()
 }
 
-/// Names the `stored` vendors that `roster` lists as residents.
+/// Names the `stored` vendors that `roster` lists as residents, and the demoted ones that it lists as vendors.
 pub fn describe_role_changes(
     roster: &Roster,
     wallets: &[Wallet],
     stored: &HashMap<NodeKey, Member>,
-    demotes_vendors: bool,
-) -> Option<String> {
-    let effect = match demotes_vendors {
-        true => "become residents, because their kind is phone",
-        false => "keep their role, although their kind is phone; --demote-vendors changes it",
+    options: RoleOptions,
+) -> Vec<String> {
+    let (mut demotions, mut promotions) = (Vec::new(), Vec::new());
+    for (row, wallet) in roster.members.iter().zip(wallets) {
+        match stored.get(&wallet.contact.key) {
+            Some(old) if old.role == Role::Vendor && row.is_resident() => demotions.push(&row.name),
+            Some(old) if old.is_demoted() && row.has_sales() => promotions.push(&row.name),
+            _ => {}
+        }
+    }
+    let demotion = match options.demote_vendors {
+        true => "vendors become residents, because their kind is phone",
+        false => {
+            "vendors keep their role, although their kind is phone; --demote-vendors changes it"
+        }
     };
-    let changed = roster.members.iter().zip(wallets).filter(|(row, wallet)| {
-        row.is_resident()
-            && stored.get(&wallet.contact.key).is_some_and(|it| it.role == Role::Vendor)
-    });
-    let names = Vec::from_iter(changed.map(|(row, _)| &row.name));
-    (!names.is_empty()).then(|| {
-        format!(
-            "{} vendors {effect}. The first are {:?}",
-            names.len(),
-            &names[..names.len().min(MAX_EXAMPLE_COUNT)]
-        )
-    })
+    let promotion = match options.promote_vendors {
+        true => "demoted vendors become vendors again",
+        false => "demoted vendors stay residents; --promote-vendors makes them vendors again",
+    };
+    let changes = [(demotions, demotion), (promotions, promotion)].into_iter();
+    (changes.filter(|(names, _)| !names.is_empty()))
+        .map(|(names, effect)| {
+            let examples = &names[..names.len().min(MAX_EXAMPLE_COUNT)];
+            format!("{} {effect}. The first are {examples:?}", names.len())
+        })
+        .collect()
 }
 
 pub async fn store_members(

@@ -154,7 +154,12 @@ impl Member {
 
     /// Whether the rows state that the wallet is no vendor, rather than leave it open.
     pub fn is_resident(&self) -> bool {
-        self.is_phone && !self.is_vendor && self.daily_takings == Amount::ZERO
+        self.is_phone && !self.has_sales()
+    }
+
+    /// Whether the rows state that the wallet sells, by its kind or by its takings.
+    pub fn has_sales(&self) -> bool {
+        self.is_vendor || self.daily_takings > Amount::ZERO
     }
 
     fn set_takings(&mut self, daily_takings: Amount, max_takings: Amount) -> Result<(), String> {

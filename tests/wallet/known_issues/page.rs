@@ -1,26 +1,19 @@
 //! False or missing answers of the wallet page.
 
+use crate::payments::reservations::start_town_of;
 use crate::support::browser::Browser;
-use crate::support::network::start_single_node;
 
 #[tokio::test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "the till refuses an amount that the command takes")]
-async fn till_takes_an_amount_with_a_thousands_separator() {
-    let (node, _directory) = start_single_node(|_| {});
-    assert_eq!(node.run_json(&["invoice", "1,250.00"])["amount_cents"], 125_000);
-    let browser = Browser::open_wallet(&node).await;
-    browser.click_label("Receive").await;
-    browser.fill_field("amount", "1,250.00").await;
-    browser.click_label("Request payment").await;
-    let texts @ [refusal, _] = ["is not an amount", "Waiting for the payment"];
-    wait_for_any_text(&browser, texts.map(str::to_owned)).await;
-    let is_refused = browser.read_view().await.contains(refusal);
-    assert!(!is_refused, "the till refuses an amount that the command takes");
-}
-
-async fn wait_for_any_text(browser: &Browser, [first, second]: [String; 2]) {
-    browser
-        .find_element(&format!("//main[contains(., '{first}') or contains(., '{second}')]"))
-        .await;
+#[should_panic(expected = "the page names no fee beside the larger amount")]
+async fn page_explains_why_a_channel_holds_more_than_its_reservation() {
+    let network = start_town_of(3);
+    network.nodes[0].run_json(&["reservation", "open", "Water", "15.00"]);
+    let browser = Browser::open_wallet(&network.nodes[0]).await;
+    browser.wait_for_row("Reserved at Water", "15.00").await;
+    browser.click_label("Channels").await;
+    let row = browser.find_element("//main//div[span='Reserved']/strong").await;
+    let is_explained =
+        row.text().await.unwrap() == "15.00" || browser.read_view().await.contains("fee");
+    assert!(is_explained, "the page names no fee beside the larger amount");
 }

@@ -31,7 +31,7 @@ async fn till_link_sells_until_it_is_revoked_and_leaving_a_request_keeps_it() {
     assert_eq!(network.get_idle_balances()[1], DEPOSIT_CENTS + 900);
 
     payee.run_json(&["token", "revoke", "front"]);
-    till.wait_for_text("Open the link").await;
+    till.wait_for_text("This till link is no longer valid").await;
 }
 
 #[tokio::test]

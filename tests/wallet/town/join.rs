@@ -145,7 +145,7 @@ fn join_accepts_nothing_if_the_account_lacks_the_deposits() {
     town.network.run_ledger_command(&["withdraw", &read_address(&town.nodes["ana"]), "1.00"]);
     town.nodes["ana"]
         .run(&["town", "join", "--deposit=50.00"])
-        .expect_error(1, "the account holds 49.00. The roster has already credited");
+        .expect_error(1, "the account holds 49.00. If the ledger has lost records");
     assert!(town.list_findings(&[]).contains(&"ana not_joined".to_owned()));
 }
 

@@ -120,7 +120,6 @@ fn remedies_for_a_lost_roster_with_a_replaced_channel_keep_its_money() {
 }
 
 #[test]
-#[should_panic(expected = "has already credited")]
 fn refusal_of_a_join_claims_no_credit_that_the_ledger_has_lost() {
     let mut town = Town::start_ledger();
     town.add_kiosk("market", &[]);
@@ -130,7 +129,12 @@ fn refusal_of_a_join_claims_no_credit_that_the_ledger_has_lost() {
     town.run_setup(PLANNED_ROWS).expect_code(0);
     town.nodes["ana"].run_json(&["town", "join", "--dry-run"]);
     restore_old_database(&mut town.network, &backup);
-    run_recovery_command(&town, &["end", "--only-ledger", "--without-unheard"]);
+    let arguments = ["recovery", "end", "--only-ledger", "--without-unheard"];
+    let note = town.network.run_ledger_command(&arguments).stderr;
+    assert_contains(&note, "removed every unanswered channel proposal");
     let refusal = town.nodes["ana"].run(&["town", "join", "--deposit=50.00"]).stderr;
     assert!(!refusal.contains("has already credited"), "{refusal}");
+    assert_contains(&refusal, "must repeat the roster");
+    town.run_setup(PLANNED_ROWS).expect_code(0);
+    town.join_all(&["ana"]);
 }

@@ -150,6 +150,17 @@ fn declined_channel_is_offered_again_to_its_proposer() {
 }
 
 #[test]
+fn close_of_a_merely_offered_channel_claims_no_withdrawal() {
+    let town = start_pair();
+    town.run_setup(ROWS).expect_code(0);
+    let ana = &town.nodes["ana"];
+    let id = get_text(&ana.run_json(&["town", "join", "--dry-run"])["channels"][0]["id"]);
+    let output = ana.run(&["channel", "close", &id]).expect_code(0).stdout;
+    assert!(output.contains("still offers it") && !output.contains("withdrawn"), "{output}");
+    assert_eq!(get_planned_state(&town, "ana"), "offered");
+}
+
+#[test]
 fn join_between_two_windows_says_that_nothing_was_accepted() {
     let mut town = start_pair();
     town.run_setup(ROWS).expect_code(0);
@@ -184,14 +195,21 @@ fn only_the_kind_phone_turns_a_vendor_into_a_resident() {
 }
 
 #[test]
-#[should_panic(expected = "the old roster has undone the demotion")]
 fn repeat_of_the_first_roster_keeps_a_later_demotion() {
     let (town, first_rows) = (start_pair(), "ana,vendor,market,50,20,5");
     town.run_setup(first_rows).expect_code(0);
     town.run_setup_with_options("ana,phone,market,50,20,", &["--demote-vendors"]).expect_code(0);
-    town.run_setup(first_rows).expect_code(0);
-    let membership = town.nodes["ana"].run_json(&["town", "join", "--dry-run"]);
-    assert_eq!(membership["role"], "resident", "the old roster has undone the demotion");
+    let get_role = || town.nodes["ana"].run_json(&["town", "join", "--dry-run"])["role"].take();
+    for options in [&[][..], &["--demote-vendors"]] {
+        let exit = town.run_setup_with_options(first_rows, options).expect_code(0);
+        assert_eq!(get_role(), "resident", "the old roster has undone the demotion");
+        assert_contains(&exit.stderr, "--promote-vendors");
+    }
+    town.run_setup_with_options("ana,,market,50,20,", &["--promote-vendors"]).expect_code(0);
+    assert_eq!(get_role(), "resident");
+    town.run_setup_with_options(first_rows, &["--promote-vendors"]).expect_code(0);
+    assert_eq!(get_role(), "vendor");
+    assert!(!town.run_setup(first_rows).expect_code(0).stderr.contains("vendors"));
 }
 
 #[test]
@@ -228,17 +246,20 @@ fn channel_with_a_vendor_prepares_a_resident_until_it_is_disputed() {
     }
 }
 
-/// A resident's wallet knows the roles of its planned peers only.
 #[test]
-#[should_panic(expected = "the channel with the vendor does not count")]
 fn unplanned_channel_with_a_vendor_prepares_a_resident() {
-    let town = start_town_with_vendor("bakery,,market,,20", 9000);
+    let town = start_town_with_vendor("bakery,,market,20,", 9000);
     town.network.run_ledger_command(&["fund", &town.nodes["ana"].get_address(), "10.00"]);
     town.nodes["ana"].run_json(&["channel", "open", &town.nodes["bakery"].get_address(), "10.00"]);
     town.sync_until_funded(10_000);
     town.nodes["ana"].run_json(&["channel", "sync"]);
     let is_named = town.list_findings(&[]).iter().any(|it| it == "ana not_prepared");
     assert!(!is_named, "the channel with the vendor does not count");
+    wait_for_finding(&town, "ana no_recent_sync", false);
+    // A slow purchase would open a reservation.
+    town.nodes["ana"].run_json(&["reservation", "automatic", "off"]);
+    town.nodes["ana"].run_json(&["pay", &town.nodes["bakery"].get_address(), "10.00"]);
+    wait_for_finding(&town, "ana not_prepared", true);
 }
 
 /// Ben declines ana's proposal, which she then withdraws if `is_withdrawn`, and he joins after all.

@@ -1,7 +1,5 @@
 //! The operator's commands on the town's members.
 
-use std::collections::BTreeSet;
-
 use meshpay_base::Timestamp;
 use meshpay_protocol::state::{Opening, Party};
 use meshpay_protocol::town::{Readiness, Role};
@@ -28,21 +26,28 @@ pub struct Member {
     #[n(5)]
     pub openings: Vec<Opening>,
     /// The most that the net sales of the whole outage can add up to, since the buyers run out of money.
+    /// It is zero only for a demoted vendor.
     #[n(6)]
     pub max_takings: Option<Amount>,
 }
 
-/// Removes each of `members` that is unused, if a used one has its name. An interrupted `ledger setup` stores the
-/// names of its new wallets first, and its repeat without those homes gives the names to other keys.
-pub fn remove_superseded_members<T>(
-    members: &mut Vec<T>,
-    get_name: impl Fn(&T) -> &str,
-    is_used: impl Fn(&T) -> bool,
-) {
-    if !members.iter().all(&is_used) {
-        let used = members.iter().filter(|it| is_used(it));
-        let used_names: BTreeSet<_> = used.map(|it| get_name(it).to_owned()).collect();
-        members.retain(|it| is_used(it) || !used_names.contains(get_name(it)));
+impl Member {
+    /// The `version` of the records that `ledger setup` stores before its first credit.
+    pub const PROVISIONAL_VERSION: u64 = 0;
+
+    /// Whether no `ledger setup` has completed this record. The run that stored it may have lost the key.
+    pub fn is_provisional(&self) -> bool {
+        self.version == Self::PROVISIONAL_VERSION
+    }
+
+    /// Whether the record is only the remainder of an interrupted `ledger setup`.
+    pub fn is_abandoned(&self, has_account: bool, has_report: bool) -> bool {
+        self.is_provisional() && !has_account && !has_report
+    }
+
+    /// Whether the operator has turned this former vendor into a resident.
+    pub fn is_demoted(&self) -> bool {
+        self.max_takings == Some(Amount::ZERO)
     }
 }
 

@@ -136,11 +136,3 @@ fn member_with_a_long_name_or_a_foreign_opening_is_rejected() {
         assert!(matches!(result, Err(RequestError::InvalidMember { .. })), "{result:?}");
     }
 }
-
-#[test]
-#[should_panic(expected = "the new member is omitted")]
-fn unused_member_of_another_roster_is_listed_beside_its_namesake() {
-    let mut members = vec![("Ana", true), ("Ana", false)];
-    meshpay_ledger::wire::members::remove_superseded_members(&mut members, |it| it.0, |it| it.1);
-    assert_eq!(members.len(), 2, "the new member is omitted");
-}

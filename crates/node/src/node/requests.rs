@@ -577,6 +577,13 @@ impl Node {
     fn report_missing_invoice(&self, id: InvoiceId) -> ApiError {
         match self.engine.confirm_no_invoice(id) {
             Ok(witness) => ApiError::UnknownInvoice(id, witness),
+            Err(_)
+                if self.engine.may_have_pruned_invoice(id)
+                    && self.engine.get_loss_sequence().is_none()
+                    && !self.engine.has_unverified_restore() =>
+            {
+                ApiError::PrunedInvoice(id)
+            }
             Err(history) => {
                 ApiError::Unrecorded { subject: "invoice", id: id.to_string(), history }
             }

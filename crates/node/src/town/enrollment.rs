@@ -92,8 +92,10 @@ impl Enrollment {
         let membership = self.get_membership()?;
         let with_vendors = membership.channels.iter().filter(|it| it.peer_role == Role::Vendor);
         let parties = with_vendors.flat_map(|it| it.opening.parties);
-        let peers = parties.filter(|party| party.key != self.own_key);
-        let vendor_channels = peers.filter_map(|it| engine.get_channel_with(it.key.to_address()));
+        let unplanned = membership.directory.iter().filter(|_| membership.role == Role::Resident);
+        let keys = parties.map(|party| party.key).chain(unplanned.map(|entry| entry.key));
+        let vendor_channels = (keys.filter(|key| *key != self.own_key))
+            .filter_map(|key| engine.get_channel_with(key.to_address()));
         let open = engine.iter_reservations().filter(|it| it.phase == ReservationPhase::Open);
         let expiries = open.filter(|it| it.paid < it.capacity).map(|it| it.expiry);
         let mut direct = engine.iter_channels().filter(|it| it.is_private).chain(vendor_channels);

@@ -209,6 +209,11 @@ impl Engine {
         self.services.confirm_no_invoice(id)
     }
 
+    /// Whether the invoice `id`, which has no record, may be an old unpaid one that this store has deleted.
+    pub fn may_have_pruned_invoice(&self, id: InvoiceId) -> bool {
+        self.roles.payee.invoices.may_have_pruned() && self.services.has_own_tag(id)
+    }
+
     /// Notes that the payment `id` will refund `sale`. Returns whether the store would show an earlier
     /// refund of it.
     pub fn register_refund(

@@ -112,8 +112,10 @@ pub struct Proposal {
 }
 
 impl Channel {
-    pub(crate) fn describe_withdrawn(view: api::ProposalView) -> Self {
-        let coded_explanation = Message::from(if view.is_outgoing {
+    pub(crate) fn describe_withdrawn(view: api::ProposalView, is_offered: bool) -> Self {
+        let coded_explanation = Message::from(if is_offered {
+            Text::PlannedChannelOffered
+        } else if view.is_outgoing {
             Text::ProposalWithdrawn
         } else {
             Text::ProposalDeclined

@@ -338,7 +338,7 @@ impl From<api::ApiError> for ErrorBody {
         use api::ApiError::*;
         use meshpay_protocol::Refusal::*;
         let code = match &error {
-            Unrecorded { .. } => ErrorCode::Unrecorded,
+            Unrecorded { .. } | PrunedInvoice(_) => ErrorCode::Unrecorded,
             UnknownPayment(..)
             | UnknownInvoice(..)
             | UnknownReservation(_)

@@ -5,7 +5,8 @@ use meshpay_protocol::{Amount, ChannelId};
 
 use super::{Answer, Wallet, call_node};
 use crate::model::{
-    Channel, CloseChannelRequest, OpenChannelRequest, OpenChannelResponse, RefillChannelRequest,
+    Channel, CloseChannelRequest, OpenChannelRequest, OpenChannelResponse, PlannedChannelState,
+    RefillChannelRequest,
 };
 
 impl Wallet {
@@ -50,10 +51,19 @@ impl Wallet {
         Ok(
             match self.handle.call_node(Request::CloseChannel { id, mode: request.into() }).await? {
                 Response::Channel(view) => (*view).into(),
-                Response::Withdrawn(proposal) => Channel::describe_withdrawn(*proposal),
+                Response::Withdrawn(proposal) => {
+                    Channel::describe_withdrawn(*proposal, self.is_channel_offered(id).await)
+                }
                 other => unreachable!("expected a channel or a proposal, got {other:?}"),
             },
         )
+    }
+
+    /// Whether the roster plans channel `id`, and it waits for this wallet's consent.
+    async fn is_channel_offered(&self, id: ChannelId) -> bool {
+        let membership = self.get_membership().await.ok().flatten();
+        let mut planned = membership.into_iter().flat_map(|it| it.channels);
+        planned.any(|it| it.id == id && it.state == PlannedChannelState::Offered)
     }
 }
 

@@ -27,8 +27,9 @@ impl Wallet {
             (offered.iter().map(|it| it.own_deposit).sum::<Amount>(), view.account_balance);
         if deposits > balance {
             let message = format!(
-                "the channels take {deposits}, but the account holds {balance}. The roster has already credited \
-                 these deposits, so close the channel that holds them, or pay the rest in at the ledger's operator"
+                "the channels take {deposits}, but the account holds {balance}. If the ledger has lost records, its \
+                 operator must repeat the roster. Otherwise the account has spent these deposits, so close the \
+                 channel that holds them, or pay the rest in at the ledger's operator"
             );
             return Err(ErrorBody::new(ErrorCode::Conflict, message));
         }

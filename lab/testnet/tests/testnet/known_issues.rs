@@ -4,7 +4,6 @@
 
 mod gateways;
 mod hubs;
-mod invoices;
 mod reservations;
 mod transport;
 

@@ -17,6 +17,7 @@ mod policy_safety;
 mod power;
 mod preparation_halving;
 mod private_channels;
+mod pruned_invoices;
 mod queued_requests;
 mod quick_refusals;
 mod quotes;

@@ -160,6 +160,11 @@ impl Invoices {
         Ok(record)
     }
 
+    /// Whether [`prune`](Self::prune) may have deleted an invoice.
+    pub fn may_have_pruned(&self) -> bool {
+        self.next_sequence > RETAINED_INVOICE_COUNT
+    }
+
     /// Deletes the invoice that the next one pushes out of the retained ones, if nothing can pay it.
     pub fn prune(&self, scope: &mut Scope<'_>) -> Result<(), StoreError> {
         let Some(sequence) = self.next_sequence.checked_sub(RETAINED_INVOICE_COUNT) else {

@@ -301,6 +301,8 @@ define_texts! {
          devices. After a restart, sync and check whether it was carried out.",
     ProposalWithdrawn => "The proposal is withdrawn. No money has moved.",
     ProposalDeclined => "The proposal is declined. No money has moved.",
+    PlannedChannelOffered =>
+        "This planned channel opens only if you accept it, and the roster still offers it. No money has moved.",
     ProposalWaitsForPeer =>
         "Waits for the peer to accept at the ledger. Your deposit stays in your account until \
          then, and you can withdraw the proposal.",

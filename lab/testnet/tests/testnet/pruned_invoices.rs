@@ -2,11 +2,9 @@
 
 use meshpay_node::api::{ApiError, HistoryState, Request};
 use meshpay_protocol::limits::RETAINED_INVOICE_COUNT;
-
-use super::*;
+use meshpay_testnet::{DiskState, Setup};
 
 #[test]
-#[should_panic(expected = "the intact node reports lost history")]
 fn pruned_invoice_is_not_reported_as_lost_history() {
     let mut network = Setup::create_line(2).start();
     let ids = Vec::from_iter((0..=RETAINED_INVOICE_COUNT).map(|_| {
@@ -15,6 +13,9 @@ fn pruned_invoice_is_not_reported_as_lost_history() {
         id
     }));
     let reply = network.send_request(0, Request::GetInvoice { id: ids[0] });
+    assert!(matches!(reply, Err(ApiError::PrunedInvoice(_))), "{reply:?}");
+    network.restart_node(0, DiskState::Empty);
+    let reply = network.send_request(0, Request::GetInvoice { id: ids[0] });
     let is_lost = matches!(reply, Err(ApiError::Unrecorded { history: HistoryState::Lost, .. }));
-    assert!(!is_lost, "the intact node reports lost history");
+    assert!(is_lost, "{reply:?}");
 }
