@@ -81,6 +81,14 @@ One run each, on a busy machine, before the last change to the [origin's due tim
 | `scattered --seed 811`, 1,260 nodes, until 2,700 s; also with the reservation policy of ac3ec274 | 1.6, 2.3 | 9.8, 10.9 | 24.5, 26.1 | 6.8, 4.8 | 874, 590 |
 | a scattered town of another generator, until 2,700 s, reservations off | 3.4, 3.3 | 24.6, 25.1 | 50.2, 50.1 | 5.2, 4.2 | 743, 645 |
 
+These ran on the final code, which also has the other changes up to d599b0f9. The first town was not used for tuning.
+
+| town | counter | remote | saved, % of the ceiling | MB an hour | CPU, s |
+| --- | --- | --- | --- | --- | --- |
+| `scattered --seed 812`, 630 nodes, 1 hour | 3.7, 4.6 | 21.2, 20.2 | 39.1, 40.0 | 5.3, 4.2 | 343, 312 |
+| another generator's scattered town of several days, 8 hours, reservations off | 3.0, 3.0 | 18.7, 18.0 | 38.7, 38.0 | 0.27, 0.22 | 120, 109 |
+| `scattered --seed 811`, 315 nodes of which three jam, until 2,400 s, reservations off | 0.9, 0.7 | 7.8, 6.8 | 17.1, 17.9 | 28.2, 18.2 | 726, 575 |
+
 These ran with a prototype that had the old quotas, a lag of 150 s and eviction by lag:
 
 | town | counter | remote | MB an hour |
