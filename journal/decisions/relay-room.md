@@ -8,7 +8,7 @@ So most relays asked as soon as the outage began, whatever their balance. In one
 
 | `patchy --past-purchases`, at dc59e450 | closes | of those, requested | late purchases that a closed reservation at the vendor would have paid |
 | --- | --- | --- | --- |
-| `--seed 301`, 1,260 nodes, the first 1.7 hours | 7,446 | 93% | 21 of 343 |
+| `--seed 301`, 1,260 nodes, the first 2 hours | 7,446 | 93% | 21 of 343 |
 | `--seed 302`, 2,520 nodes, 20 minutes | 7,943 | 97% | 24 of 607 |
 | `--seed 304`, 1,260 nodes, 17 minutes | 2,969 | all | 0 of 560 |
 
@@ -25,7 +25,7 @@ Percent on time at the counter and remotely, one run each with seed 1 and no dra
 
 | town | before | after | closes |
 | --- | --- | --- | --- |
-| `--seed 302 --node-count 2520 --payments-per-hour 2600`, 3,600 to 4,800 s; both with early hedges that ignore congestion | 73.1; 76.9 | **77.1**; 77.7 | 8,299 to 1,110 |
+| `--seed 302 --node-count 2520 --payments-per-hour 2600`, 3,600 to 4,800 s; both with [early hedges](early-hedges.md) that ignore congestion | 73.1; 76.9 | **77.1**; 77.7 | 8,299 to 1,110 |
 | `--seed 304 --node-count 1260 --payments-per-hour 3200`, 3,480 to 4,500 s; with two minor changes of the router that were dropped | 72.9; 69.2 | 72.7; 70.8 | 2,793 to 426 |
 
 So the gain depends on the town: it is large where the closes hit reservations that are later needed, and nil in the second town. The first town both showed the problem and measured the fix. The factor of eight was the only one tried.

@@ -16,7 +16,7 @@ Each cell has the seeds 1 and 2. Every run kept all five promises.
 | overloaded | `payday --node-count 1260 --duration-s 900` | 65.3, 64.6 | 65.3, 64.0 | 48.6, 47.8 | 48.8, 47.0 |
 | mostly asleep | `storm --node-count 315 --duration-s 43200` | 82.0, 82.7 | 82.6, 82.6 | 82.1, 80.7 | 82.1, 81.7 |
 
-The connected and the half-connected town lose 0.3 to 1.7 points at the counter in both seeds, which is 1 to 7 payments. That was not traced to one fix.
+The connected and the half-connected town lose 0.3 to 1.7 points at the counter in both seeds, which is 1 to 7 payments. [Further seeds](limits-of-reach.md#the-loss-since-release-05) show that this was noise.
 In the storm, the median phone sends 8 to 13% more bytes, and its estimated battery use is unchanged. The other towns' bytes changed by about 2% or less.
 
 The simulator has no files, so it does not show the cost of the [copy markers](../bugs/restore-from-files-undetected.md). [Pooling](../bugs/pooling-strands-money.md) is off in these runs, and has lost most of its gain.

@@ -4,10 +4,21 @@ use std::time::Duration;
 
 use meshpay_base::Instant;
 
+use crate::Priority;
+
 /// A link or a path is congested from this queueing delay on.
 pub const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(300);
+/// The mean delay from which the classes of counter payments are congested. With 150 ms, an overload of
+/// counter payments started too many hedges (`journal/decisions/early-hedges.md`).
+pub(crate) const CONGESTED_URGENT_DELAY: Duration = Duration::from_millis(40);
 /// A measured delay falls to zero within this time.
 const DECAY_TIME: Duration = Duration::from_secs(8);
+
+/// Whether `priority` is a class of counter payments. Its packets pass those of the lower classes, and so
+/// collect only the delay of these two. `Resolve` is excluded, since it also answers remote locks.
+pub(crate) fn is_urgent_class(priority: Priority) -> bool {
+    matches!(priority, Priority::Lock | Priority::Discovery)
+}
 
 /// A queueing delay that decays unless it is measured again.
 #[derive(Clone, Copy, Debug, Default)]

@@ -94,6 +94,12 @@ pub trait Radio {
         false
     }
 
+    /// As [`Self::is_congested`]. With `is_interactive`, only the queues count in which the locks and
+    /// probes of an interactive payment wait.
+    fn is_congested_for(&self, _is_interactive: bool) -> bool {
+        self.is_congested()
+    }
+
     /// Whether most phones sleep between their own payments, as far as this node knows.
     fn is_sleep_common(&self) -> bool {
         false

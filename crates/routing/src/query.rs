@@ -127,7 +127,8 @@ pub fn answer_query(
     let kind =
         MessageKind::Answer(phones.map(|it| it.address).filter(|it| *it != address).collect());
     let graph = shared.encode_graph(&graph, now);
-    let answer = Message::Answer { token: query.token, graph, is_congested: radio.is_congested() };
+    let is_congested = radio.is_congested_for(query.is_interactive);
+    let answer = Message::Answer { token: query.token, graph, is_congested };
     shared.send_as(source, &answer, query.get_class(), kind);
     Ok(())
 }

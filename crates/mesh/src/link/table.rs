@@ -10,7 +10,7 @@ use super::pacer::Tier;
 use super::precedence::Pause;
 use super::quota::Aggregate;
 use super::{Flow, Link, Received, SessionError};
-use crate::congestion::{CONGESTED_QUEUE_DELAY, QueueDelay};
+use crate::congestion::{CONGESTED_QUEUE_DELAY, QueueDelay, is_urgent_class};
 use crate::handshake::Authentication;
 use crate::id::{KioskId, ShortId};
 use crate::solicitation::Lease;
@@ -108,6 +108,8 @@ pub(crate) struct LinkTable {
     pub has_changed: bool,
     /// The mean queueing delay of this node's links, and of authentic packets from its channel peers.
     pub queue_delay: QueueDelay,
+    /// The same for the classes of counter payments.
+    pub urgent_delay: QueueDelay,
     /// The mean of what the headers of all received packets claim.
     claimed_delay: QueueDelay,
     /// The packets that the queues have dropped. The owner resets it.
@@ -132,6 +134,7 @@ impl LinkTable {
             changes: VecDeque::new(),
             has_changed: false,
             queue_delay: QueueDelay::default(),
+            urgent_delay: QueueDelay::default(),
             claimed_delay: QueueDelay::default(),
             drop_count: 0,
             stall_count: 0,
@@ -526,8 +529,14 @@ impl LinkTable {
     /// Notes the congestion that `packet` has met, and adds that of the way back over link `id`.
     pub fn record_arrival(&mut self, now: Instant, id: LinkId, packet: &mut Packet) {
         if let Some(slot) = self.find_slot(id) {
-            let delay = slot.link.scheduler.get_queue_delay(now, packet.is_excess());
-            packet.progress.mark_queue_delay(delay);
+            let (scheduler, is_excess) = (&slot.link.scheduler, packet.is_excess());
+            let delay = scheduler.get_queue_delay(now, is_excess);
+            let urgent_delay = scheduler.get_urgent_delay(now);
+            let is_urgent = is_urgent_class(packet.priority) && !is_excess;
+            packet.progress.mark_queue_delay(if is_urgent { urgent_delay } else { delay });
+            if !is_excess && urgent_delay > self.urgent_delay.get(now) {
+                self.urgent_delay.add_sample(now, urgent_delay);
+            }
             if !packet.is_excess() && delay > self.queue_delay.get(now) {
                 self.queue_delay.add_sample(now, delay);
             }

@@ -247,10 +247,7 @@ impl Mesh {
         let Arrival { locator, progress, spread, bundle_age_s, .. } = arrival;
         let kiosk = locator.map(|locator| locator.kiosk);
         self.peers.record_spread(now, sender, spread);
-        self.peers.record_queue_delay(now, sender, progress.get_queue_delay());
-        if self.peers.get_key(sender).is_some() {
-            self.links.queue_delay.add_sample(now, progress.get_queue_delay());
-        }
+        self.record_queue_delay(now, sender, arrival.priority, progress.get_queue_delay());
         self.replicator.record_source(now, Endpoint::new(sender, kiosk), bundle_age_s.unwrap_or(0));
         if bundle_age_s.is_none_or(|age_s| age_s <= MAX_LIVE_BUNDLE_AGE_S) {
             self.record_location(now, sender, kiosk, Some(progress.hop_count).filter(|it| *it > 0));

@@ -66,6 +66,7 @@ fn congestion_reaches_the_source_and_is_no_missing_route() {
     network.meshes[3].add_peer(get_key(0), NodeKind::Phone);
     flood_pairs(&mut network, &[[0, 3], [1, 3]], Priority::RemoteLock, 10_000);
     network.send(0, create_carried_message(3, b"lock"));
+    network.send(3, Message { priority: Priority::Resolve, ..create_message(0, b"accept") });
     assert!(network.is_delivered(3, 0, 500));
     assert!(network.find_delivery(3, b"lock").is_some());
     let (source, now, destination) = (&network.meshes[0], network.now, get_address(3));
@@ -78,6 +79,22 @@ fn congestion_reaches_the_source_and_is_no_missing_route() {
     network.run_for_ms(15_000);
     assert_eq!(network.meshes[0].get_queue_delay(network.now, destination), Duration::ZERO);
     assert!(!network.meshes[3].is_congested(network.now));
+}
+
+#[test]
+fn only_a_queue_in_the_classes_of_counter_payments_is_urgent_congestion() {
+    let classes = [Priority::Background, Priority::RemoteLock, Priority::Discovery, Priority::Lock];
+    let signals = classes.map(|priority| {
+        let mut network = build_line("PKKP");
+        network.meshes[3].add_peer(get_key(0), NodeKind::Phone);
+        for _ in 0..10 {
+            flood_pairs(&mut network, &[[0, 3], [1, 3]], priority, 1000);
+            network.send(0, create_message(3, b"lock"));
+        }
+        let (mesh, now) = (&network.meshes[3], network.now);
+        (mesh.is_congested(now), mesh.is_urgent_congested(now))
+    });
+    assert_eq!(signals, [(true, false), (true, false), (true, true), (true, true)]);
 }
 
 #[test]

@@ -184,6 +184,10 @@ impl Radio for PeerView<'_> {
         self.mesh.is_congested(self.now)
     }
 
+    fn is_congested_for(&self, is_interactive: bool) -> bool {
+        self.is_congested() && (!is_interactive || self.mesh.is_urgent_congested(self.now))
+    }
+
     fn is_sleep_common(&self) -> bool {
         self.mesh.is_sleep_common()
     }

@@ -11,7 +11,9 @@ use crate::path::BLOCKED;
 /// Added to a hop for each of its failures, once its exclusion has ended.
 const HOP_PENALTY_MS: u32 = 2500;
 /// Added to every hop into a relay that one of its peers could not reach.
-const RELAY_PENALTY_MS: u32 = 1200;
+const RELAY_PENALTY_MS: u32 = 4200;
+/// Added to every hop into a relay whose clock has refused a deadline.
+const CLOCK_PENALTY_MS: u32 = 12_000;
 
 #[derive(Clone)]
 struct Failure {
@@ -73,7 +75,7 @@ impl Failures {
             }
             match failure.cause {
                 ReleaseCause::Unreachable => plan.penalize_node(to, RELAY_PENALTY_MS),
-                ReleaseCause::DeadlineTooFar => plan.penalize_node(from, 10 * RELAY_PENALTY_MS),
+                ReleaseCause::DeadlineTooFar => plan.penalize_node(from, CLOCK_PENALTY_MS),
                 _ => {}
             }
         }

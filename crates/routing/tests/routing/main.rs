@@ -7,6 +7,7 @@ mod bare_addresses;
 mod congestion;
 mod costs;
 mod discovery;
+mod early_hedges;
 mod failures;
 mod network;
 mod parsers;

@@ -32,6 +32,8 @@ pub struct Mesh {
     pub has_internet: bool,
     pub is_sleep_common: bool,
     pub congested_nodes: BTreeSet<usize>,
+    /// Whether their queues hold only classes that interactive payments pass.
+    pub is_congestion_background: bool,
     /// The mesh has no estimate and no report of these nodes.
     pub unknown_nodes: BTreeSet<usize>,
     /// If present, routing messages are lost, and the mesh expects this delay of a carried lock.
@@ -89,6 +91,10 @@ impl Radio for NodeRadio<'_> {
 
     fn is_sleep_common(&self) -> bool {
         self.0.is_sleep_common
+    }
+
+    fn is_congested_for(&self, is_interactive: bool) -> bool {
+        self.is_congested() && !(is_interactive && self.0.is_congestion_background)
     }
 
     fn get_neighbors(&self) -> Vec<(Address, NodeKind)> {
