@@ -1,7 +1,7 @@
 //! When a hub waits for its backups, and when it drops those of unknown hub channels (H5d, H5e, H6d, H6e). The nodes are
 //! those of `hub_backups`.
 
-use meshpay_conformance::{NodeIndex, Setup, Status, World};
+use meshpay_conformance::{DAY, NodeIndex, Setup, Status, World};
 use meshpay_protocol::{Defect, ReleaseCause};
 
 use crate::hub_backups::{
@@ -175,6 +175,24 @@ fn hub_on_an_image_is_paid_although_its_restored_funder_spends_again() {
     world.run_until_stable(|_| true).unwrap();
     assert!(!is_last_hop_open(&world));
     assert!(world.compute_gain(HUB) >= 0, "the hub has lost what it forwarded");
+}
+
+#[test]
+#[should_panic(expected = "the hub has lost what it forwarded")]
+fn hub_on_an_image_is_paid_although_it_boots_a_month_after_the_expiry() {
+    let mut world = create_open();
+    assert_eq!(pay_without_relay(&mut world, PAYEES[0], 10), Some(Status::Saved));
+    world.pass_expiry();
+    world.advance_time(40 * DAY);
+    world.drop_packets();
+    world.wipe(FUNDER);
+    world.restore(HUB);
+    world.run_until_stable(is_without_first_payee).unwrap();
+    world.sync_ledger(HUB);
+    world.run_until_stable(is_without_first_payee).unwrap();
+    world.run_until_stable(|_| true).unwrap();
+    assert!(!is_last_hop_open(&world));
+    assert_eq!(world.compute_gain(HUB), 1, "the hub has lost what it forwarded");
 }
 
 #[test]

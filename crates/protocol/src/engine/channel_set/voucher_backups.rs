@@ -229,7 +229,7 @@ impl ChannelSet {
             || self.has_unknown_forward(id)
     }
 
-    /// Returns whether the hub may end the funding lock under the hub channel `id`. Any boot may have started from a disk
+    /// Returns whether the hub may end the funding lock under the hub channel `id` for its close flag. Any boot may have started from a disk
     /// image that only a next channel can expose (H5e).
     pub fn may_end_funding_lock(&self, id: ChannelId) -> bool {
         !self.backups.waiting_ids.contains(&id) && !self.awaits_backups(id)

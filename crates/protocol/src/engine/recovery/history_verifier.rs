@@ -244,9 +244,10 @@ impl HistoryVerifier {
     }
 
     /// Returns whether the channel list is restored or may be part of an exposed disk image, so that it may lack a channel
-    /// (S9b). A boot with an empty store has not started from an image.
+    /// (S9b). A boot with an empty or copied store has not started from an image.
     pub fn may_have_old_list(&self) -> bool {
-        self.restored_boot.is_some() || !self.was_empty && self.may_lack_channel(|| true)
+        let may_be_image = !self.was_empty && self.get_loss_boot() > self.record.copy_boot;
+        self.restored_boot.is_some() || may_be_image && !self.has_ledger_answer
     }
 
     /// Returns the last boot that found the store copied, or the state of a channel missing.

@@ -93,7 +93,8 @@ impl IncomingReservation {
         if is_end_due
             && is_verified
             && channel.is_drained()
-            && scope.channels.may_end_funding_lock(channel.id)
+            // H5e does not apply, since the sync at a boot may be the only one for weeks.
+            && !scope.channels.awaits_backups(channel.id)
         {
             self.advance_status(BeneficiaryStatus::Closed);
         }
