@@ -119,7 +119,7 @@ impl LedgerSync {
         store: &dyn Store,
     ) -> Result<Self, StoreError> {
         let record = engine.get_forwarded_requests(store)?.unwrap_or_default();
-        let requests = RequestQueue::restore(record, own_key);
+        let requests = RequestQueue::restore(engine, record, own_key);
         let is_kiosk = config.kind == NodeKind::Kiosk;
         Ok(Self {
             own_key,
@@ -175,7 +175,7 @@ impl LedgerSync {
         client: Option<RequestId>,
         request: LedgerRequest,
     ) {
-        self.requests.add_request(client, request, engine.get_sync_sequence());
+        self.requests.add_request(engine, client, request, engine.get_sync_sequence());
         (self.next_at, self.earliest_forward_at, self.needs_expedite) = (now, now, true);
         self.request_forwarded_sync(now);
     }
@@ -483,7 +483,9 @@ impl LedgerSync {
         enrollment.extend_actions(engine, &mut actions);
         let is_restored = self.requests.has_restored_request();
         let mode = if is_restored { SyncMode::Restored } else { SyncMode::Normal };
-        self.sign_actions(engine, now, actions, requests, mode)
+        let (request, running) = self.sign_actions(engine, now, actions, requests, mode);
+        self.requests.mark_omitted(&running.requests, engine.get_sync_sequence());
+        (request, running)
     }
 
     fn sign_actions(
@@ -565,7 +567,7 @@ impl LedgerSync {
     /// Decides the requests of `sync` by its applied `view`, and schedules the next syncs.
     fn follow_view(
         &mut self,
-        engine: &Engine,
+        engine: &mut Engine,
         now: Instant,
         sync: &RunningSync,
         view: &AccountView,
@@ -583,6 +585,9 @@ impl LedgerSync {
         let has_old_sequence = sync.ticket.mode == SyncMode::Restored;
         let is_repeatable = lacks_report || is_overtaken || has_held_successor || has_old_sequence;
         self.requests.handle_view(&sync.requests, view, is_repeatable);
+        if self.requests.needs_higher_sequence(engine.get_sync_sequence()) {
+            engine.raise_sync_sequence();
+        }
         if !view.rejections.is_empty() && !has_old_sequence {
             // Repeating a rejected action at once would only be rejected again.
             self.earliest_at = now + MIN_RETRY_INTERVAL;

@@ -6,6 +6,7 @@ use meshpay_base::Timestamp;
 use meshpay_protocol::state::Opening;
 use minicbor::{Decode, Encode};
 
+use super::LedgerRequest;
 use crate::api::ApiError;
 
 /// How long a rejection is reported, by the ledger's time.
@@ -21,6 +22,10 @@ pub(super) struct QueuedRejection {
     /// The ledger's time in the view that has shown it.
     #[n(2)]
     time: Timestamp,
+    /// Whether the request was a [`LedgerRequest::Cancel`].
+    #[n(3)]
+    #[cbor(default)]
+    is_cancel: bool,
 }
 
 /// The last rejection for each peer, the oldest first.
@@ -38,19 +43,27 @@ impl QueuedRejections {
         &self.entries
     }
 
-    /// Records that the view at `time` has rejected the queued request about `opening` with `error`.
-    pub fn insert_rejection(&mut self, opening: &Opening, error: &ApiError, time: Timestamp) {
-        self.remove_rejection(opening);
+    /// Records that the view at `time` has rejected the queued `request` with `error`.
+    pub fn insert_rejection(&mut self, request: &LedgerRequest, error: &ApiError, time: Timestamp) {
+        let Some(opening) = request.get_opening() else { return };
+        self.entries.retain(|it| !has_same_parties(&it.opening, opening));
         if self.entries.len() == MAX_COUNT {
             self.entries.remove(0);
         }
         let (opening, cause) = (opening.clone(), error.to_string());
-        self.entries.push(QueuedRejection { opening, cause, time });
+        let is_cancel = matches!(request, LedgerRequest::Cancel(_));
+        self.entries.push(QueuedRejection { opening, cause, time, is_cancel });
     }
 
-    /// Removes the rejection about the two parties of `opening`.
-    pub fn remove_rejection(&mut self, opening: &Opening) {
-        self.entries.retain(|it| !has_same_parties(&it.opening, opening));
+    /// Removes the rejection about the peer of `request`, which has succeeded. A `Cancel` leaves that of another
+    /// proposal, since the user still expects its channel.
+    pub fn handle_success(&mut self, request: &LedgerRequest) {
+        let Some(opening) = request.get_opening() else { return };
+        let is_cancel = matches!(request, LedgerRequest::Cancel(_));
+        self.entries.retain(|it| {
+            !has_same_parties(&it.opening, opening)
+                || is_cancel && !it.is_cancel && it.opening != *opening
+        });
     }
 
     pub fn remove_expired(&mut self, time: Timestamp) {

@@ -44,6 +44,18 @@ impl LedgerRequest {
             Self::Cancel(proposal) => Some(&proposal.opening),
         }
     }
+
+    /// Whether this request makes `old` obsolete, as its action does at the ledger.
+    fn replaces(&self, old: &Self) -> bool {
+        match (self, old.get_agreed_opening()) {
+            (Self::Synchronize, _) => matches!(old, Self::Synchronize),
+            (Self::Cancel(proposal), Some(agreed)) => proposal.opening == *agreed,
+            (Self::Open(opening) | Self::Accept(opening), Some(agreed)) => {
+                has_same_parties(opening, agreed)
+            }
+            (_, None) => false,
+        }
+    }
 }
 
 /// A request that the ledger has carried out, or why it has not.
@@ -65,8 +77,13 @@ struct PendingRequest {
     is_forwarded: bool,
     /// Whether a gateway keeps the request for a later window.
     is_stored: bool,
-    /// The node's sequence when the request was made. A higher one at the ledger may have decided or withdrawn it.
+    /// The highest sequence that cannot have decided or withdrawn the request. It is the node's sequence when the
+    /// request was made, and rises while the request waits for an account.
     sequence: u64,
+    /// Whether a view has shown no account for the request, which fails once the ledger has seen a higher `sequence`.
+    has_pending_refusal: bool,
+    /// For a `Cancel`, the node's own proposals to its peer that the user knows of, and that may therefore remain.
+    known_proposals: Vec<Opening>,
     /// Whether an earlier boot has stored the request, and no view has arrived since (U5a).
     is_restored: bool,
 }
@@ -75,6 +92,11 @@ impl PendingRequest {
     /// Whether a gateway can still make the request change something.
     fn may_take_effect(&self) -> bool {
         self.is_forwarded && !matches!(self.request, LedgerRequest::Synchronize)
+    }
+
+    /// Whether the store has the request, so that a backup can have it too.
+    fn is_in_record(&self) -> bool {
+        (self.client.is_none() || self.is_forwarded) && self.request.get_opening().is_some()
     }
 }
 
@@ -93,10 +115,10 @@ pub(super) struct RequestQueue {
 
 impl RequestQueue {
     /// Queues the requests in `record`, which an earlier boot has stored.
-    pub fn restore(record: Vec<StoredRequest>, own_key: NodeKey) -> Self {
+    pub fn restore(engine: &Engine, record: Vec<StoredRequest>, own_key: NodeKey) -> Self {
         let mut queue = Self::default();
         for (request, sequence) in record.iter().filter_map(|it| it.to_request(own_key)) {
-            queue.add_request(None, request, sequence);
+            queue.add_request(engine, None, request, sequence);
         }
         for pending in queue.requests.values_mut() {
             (pending.is_forwarded, pending.is_restored) = (true, true);
@@ -108,7 +130,7 @@ impl RequestQueue {
     /// Stores the requests that are queued or that a gateway may hold, and the rejections, with the next commit of
     /// `engine`, if they have changed (U5).
     pub fn store_requests(&mut self, engine: &mut Engine) {
-        let kept = self.requests.values().filter(|it| it.client.is_none() || it.is_forwarded);
+        let kept = self.requests.values().filter(|it| it.is_in_record());
         let mut record = Vec::from_iter(
             kept.filter_map(|it| StoredRequest::from_request(&it.request, it.sequence)),
         );
@@ -124,25 +146,32 @@ impl RequestQueue {
         }
     }
 
-    /// Adds `request`, which is made at the node's `sequence`. It replaces the queued requests about the same pair, as
-    /// its action does at the ledger.
+    /// Adds `request`, which is made at the node's `sequence`, and removes the queued requests that it replaces.
     pub fn add_request(
         &mut self,
+        engine: &Engine,
         client: Option<RequestId>,
         request: LedgerRequest,
         sequence: u64,
     ) {
-        let replaced = self.requests.extract_if(.., |_, old| {
-            old.client.is_none()
-                && match (old.request.get_agreed_opening(), request.get_opening()) {
-                    (Some(old_opening), Some(opening)) => has_same_parties(old_opening, opening),
-                    (_, opening) => opening.or(old.request.get_opening()).is_none(),
-                }
-        });
+        let replaced = (self.requests)
+            .extract_if(.., |_, old| old.client.is_none() && request.replaces(&old.request));
         // The replacement has had an effect, so the client of `request` must not be told that it has failed.
         let is_forwarded =
             replaced.filter(|(_, old)| old.is_forwarded || request.get_opening().is_some()).count()
                 > 0;
+        let mut known_proposals = Vec::new();
+        if let LedgerRequest::Cancel(proposal) = &request {
+            let agreed = self.iter_requests().filter_map(LedgerRequest::get_agreed_opening);
+            let listed = engine.iter_proposals().filter(|it| it.is_outgoing);
+            let openings = agreed.cloned().chain(listed.map(|it| it.opening));
+            known_proposals.extend(openings.filter(|it| has_same_parties(it, &proposal.opening)));
+        } else if let LedgerRequest::Open(opening) = &request {
+            let cancels = self.requests.values_mut().filter(|old| {
+                matches!(&old.request, LedgerRequest::Cancel(it) if has_same_parties(&it.opening, opening))
+            });
+            cancels.for_each(|old| old.known_proposals.push(opening.clone()));
+        }
         self.request_count += 1;
         let pending = PendingRequest {
             request,
@@ -152,6 +181,8 @@ impl RequestQueue {
             is_forwarded,
             is_stored: false,
             sequence,
+            has_pending_refusal: false,
+            known_proposals,
             is_restored: false,
         };
         self.requests.insert(self.request_count, pending);
@@ -195,6 +226,21 @@ impl RequestQueue {
         (actions, included)
     }
 
+    /// Notes that the sync with `sequence` and the `included` requests cannot decide those that wait for an account.
+    pub fn mark_omitted(&mut self, included: &IncludedRequests, sequence: u64) {
+        for (number, pending) in &mut self.requests {
+            let is_omitted = included.get(number) == Some(&None);
+            if is_omitted && !pending.is_restored && !pending.has_pending_refusal {
+                pending.sequence = sequence;
+            }
+        }
+    }
+
+    /// Whether the refusal of a request waits for a sequence above the node's `sequence`.
+    pub fn needs_higher_sequence(&self, sequence: u64) -> bool {
+        self.requests.values().any(|it| it.has_pending_refusal && it.sequence >= sequence)
+    }
+
     /// Notes that all requests are in a sync for a gateway.
     pub fn mark_forwarded(&mut self, now: Instant) {
         for pending in self.requests.values_mut() {
@@ -233,6 +279,8 @@ impl RequestQueue {
     }
 
     /// Decides the `included` requests by `view`. With `is_repeatable`, one that the ledger has rejected stays.
+    ///
+    /// A stored request ends only once the ledger's sequence is above its own, which stops a backup's copy (U5b).
     pub fn handle_view(
         &mut self,
         included: &IncludedRequests,
@@ -243,30 +291,34 @@ impl RequestQueue {
         for (number, action_index) in included {
             let Some(pending) = self.requests.get_mut(number) else { continue };
             let rejection = find_rejection(view, *action_index);
+            let has_higher_sequence = view.sequence > pending.sequence;
+            let is_final = has_higher_sequence || !pending.is_in_record();
             let is_superseded = std::mem::take(&mut pending.is_restored)
-                && view.sequence > pending.sequence
+                && has_higher_sequence
                 && (action_index.is_none() || rejection.is_some());
-            let result = if is_superseded {
-                check_superseded_request(&pending.request, view, rejection)
-            } else if action_index.is_none() && needs_account(&pending.request, view.account) {
-                match check_account(pending.request.clone(), view) {
-                    Ok(request) => {
-                        pending.request = request;
-                        continue;
-                    }
-                    Err(error) => Err(error),
+            let is_waiting =
+                action_index.is_none() && needs_account(&pending.request, view.account);
+            let result = match is_waiting.then(|| check_account(pending.request.clone(), view)) {
+                Some(Err(error)) if is_final => Err(error),
+                Some(Err(_)) => {
+                    pending.has_pending_refusal = true;
+                    continue;
                 }
-            } else if is_repeatable && rejection.is_some() {
-                continue;
-            } else {
-                check_request(&pending.request, rejection, view)
+                _ if is_superseded => check_superseded_request(pending, view, rejection),
+                Some(Ok(request)) => {
+                    (pending.request, pending.has_pending_refusal) = (request, false);
+                    pending.sequence = pending.sequence.max(view.sequence);
+                    continue;
+                }
+                None if is_repeatable && (rejection.is_some() || !is_final) => continue,
+                None => check_request(pending, rejection, view),
             };
-            match (pending.request.get_opening(), &result) {
-                (Some(opening), Ok(())) => self.rejections.remove_rejection(opening),
-                (Some(opening), Err(error)) if pending.client.is_none() => {
-                    self.rejections.insert_rejection(opening, error, view.time)
+            match &result {
+                Ok(()) => self.rejections.handle_success(&pending.request),
+                Err(error) if pending.client.is_none() => {
+                    self.rejections.insert_rejection(&pending.request, error, view.time)
                 }
-                _ => {}
+                Err(_) => {}
             }
             self.finish_request(*number, result);
         }
@@ -363,13 +415,14 @@ fn check_account(request: LedgerRequest, view: &AccountView) -> Result<LedgerReq
     Ok(request)
 }
 
-/// Whether `view` shows the effect of a `request` from an earlier boot, which the node must not repeat (U5a).
+/// Whether `view` shows the effect of a `pending` request from an earlier boot, which the node must not repeat (U5a).
 /// `rejection` is the ledger's answer to it in this boot, if it was sent.
 fn check_superseded_request(
-    request: &LedgerRequest,
+    pending: &PendingRequest,
     view: &AccountView,
     rejection: Option<&Rejection>,
 ) -> Result<(), ApiError> {
+    let request = &pending.request;
     let has_effect = if let LedgerRequest::Cancel(proposal) = request {
         view.proposals.iter().all(|it| it.opening != proposal.opening)
     } else {
@@ -380,7 +433,7 @@ fn check_superseded_request(
         openings.any(|opening| Some(opening) == request.get_opening())
     };
     if has_effect {
-        return check_request(request, None, view);
+        return check_request(pending, None, view);
     }
     let cause = rejection.map_or("a later sync has voided it", |it| &it.message);
     Err(ApiError::LedgerRejected(format!(
@@ -388,12 +441,17 @@ fn check_superseded_request(
     )))
 }
 
-/// Whether the sync that ended with `view`, and with `rejection` for `request`, has carried that out.
+/// Whether the sync that ended with `view`, and with `rejection` for `pending`, has carried that request out.
 fn check_request(
-    request: &LedgerRequest,
+    pending: &PendingRequest,
     rejection: Option<&Rejection>,
     view: &AccountView,
 ) -> Result<(), ApiError> {
+    let request = &pending.request;
+    // The ledger rejects the withdrawal of a key without an account, which has no proposal there.
+    if matches!(request, LedgerRequest::Cancel(it) if it.is_outgoing) && view.balance.is_none() {
+        return Ok(());
+    }
     if let Some(rejection) = rejection {
         return Err(ApiError::LedgerRejected(rejection.message.clone()));
     }
@@ -401,10 +459,11 @@ fn check_request(
     let replacement = view.proposals.iter().find(|it| {
         let peer_side = it.opening.find_side(&proposal.peer.key);
         peer_side.is_some_and(|side| (side != it.proposer) == proposal.is_outgoing)
+            && !(proposal.is_outgoing && pending.known_proposals.contains(&it.opening))
     });
     if let Some(id) = replacement.map(|it| it.opening.to_channel_id()) {
         return Err(ApiError::LedgerRejected(format!(
-            "proposal {id} has replaced it; close that one instead"
+            "proposal {id} remains, which is older or has replaced it; close that one too"
         )));
     }
     // Two proposals that cross open a channel with a third id.

@@ -81,7 +81,7 @@ pub(super) struct LedgerClient {
     copy_nonce: u64,
     has_store: bool,
     syncs: SyncProgress,
-    order: order::SyncOrder,
+    pub order: order::SyncOrder,
     statements: statements::Statements,
     tickets: tickets::Tickets,
 }

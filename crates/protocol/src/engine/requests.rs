@@ -74,6 +74,11 @@ impl Engine {
         self.ledger_client.get_sync_sequence()
     }
 
+    /// Gives the next sync a new sequence. Call it only after a view of this boot (U5a).
+    pub fn raise_sync_sequence(&mut self) {
+        self.ledger_client.order.raise_sequence(&mut self.services);
+    }
+
     /// Sets where this node is. Locks and requests to close carry it to the payee.
     pub fn set_locator(&mut self, locator: Vec<u8>) {
         self.roles.payer.set_locator(locator);
@@ -353,7 +358,12 @@ impl Engine {
     /// stored, replaces an earlier one, and is part of every sync until a view decides it.
     pub fn refill_channel(&mut self, id: ChannelId, deposit: Amount) -> Result<(), Refusal> {
         let sequence = self.get_sync_sequence();
-        self.channels.refill_channel(&mut self.services, id, deposit, sequence)
+        let was_queued = self.channels.get(id).is_some_and(|it| it.find_queued_deposit().is_some());
+        self.channels.refill_channel(&mut self.services, id, deposit, sequence)?;
+        if was_queued && self.channels[id].find_queued_deposit().is_none() {
+            self.ledger_client.order.record_cancellation(&mut self.services);
+        }
+        Ok(())
     }
 
     /// Whether the balances of channel `id` are only those of its opening, because the store has lost its copy.

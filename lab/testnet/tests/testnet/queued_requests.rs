@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use meshpay_ledger::Ledger;
+use meshpay_ledger::provision::derive_ledger_seed;
 use meshpay_node::api::{ApiError, CloseMode, Request, Response};
 use meshpay_protocol::ledger::RefillRefusal;
-use meshpay_protocol::{Amount, NodeKey};
+use meshpay_protocol::{Amount, ChannelId, Identity, NodeKey};
 use meshpay_testnet::{DEPOSIT_CENTS, DiskState, NodeIndex, Setup, TestNetwork, expect_response};
 
 use crate::known_issues::get_channel;
@@ -54,8 +56,13 @@ fn queue_proposal(network: &mut TestNetwork, peer: NodeIndex, cents: u64) {
     queue_request(network, request);
 }
 
+fn list_proposal_ids(network: &mut TestNetwork) -> Vec<ChannelId> {
+    let proposals = expect_response!(network, PHONE, Request::ListProposals, Response::Proposals);
+    proposals.iter().map(|it| it.id).collect()
+}
+
 fn count_proposals(network: &mut TestNetwork) -> usize {
-    expect_response!(network, PHONE, Request::ListProposals, Response::Proposals).len()
+    list_proposal_ids(network).len()
 }
 
 #[test]
@@ -306,4 +313,134 @@ fn refill_that_the_policy_has_queued_counts_on_the_day_of_its_delivery() {
     open_window(&mut network, kiosk);
     network.advance_time(MINUTE);
     assert_eq!(get_account_cents(&mut network, kiosk), 500);
+}
+
+#[track_caller]
+fn queue_withdrawal(network: &mut TestNetwork, id: ChannelId) {
+    queue_request(network, Request::CloseChannel { id, mode: CloseMode::Cooperative });
+}
+
+/// Returns a network with a proposal at the ledger and a queued one of `cents` to the same peer, and both ids.
+fn start_with_correction(cents: u64) -> (TestNetwork, [ChannelId; 2]) {
+    let mut network = start_after_window();
+    open_window(&mut network, GATEWAY);
+    let request = build_proposal(&mut network, FIRST_PEER, [3000, 100]);
+    expect_response!(network, PHONE, request, Response::Proposed);
+    network.set_ledger_reachable(GATEWAY, false);
+    let request = build_proposal(&mut network, FIRST_PEER, [cents, 100]);
+    queue_request(&mut network, request);
+    let ids = list_proposal_ids(&mut network).try_into().unwrap();
+    (network, ids)
+}
+
+#[test]
+fn withdrawal_of_one_of_two_proposals_to_a_peer_leaves_the_other_without_a_warning() {
+    for (index, has_restarted) in [(0, false), (0, true), (1, false), (1, true)] {
+        let (mut network, ids) = start_with_correction(300);
+        queue_withdrawal(&mut network, ids[index]);
+        network.advance_time(MINUTE);
+        if has_restarted {
+            network.restart_node(PHONE, DiskState::Intact);
+        }
+        run_window(&mut network);
+        assert_eq!(list_proposal_ids(&mut network), [ids[1 - index]]);
+        assert_eq!(network.get_info(PHONE).queued_rejection, None);
+    }
+}
+
+#[test]
+fn withdrawal_of_an_old_proposal_keeps_the_rejection_of_its_correction() {
+    let (mut network, [old_id, new_id]) = start_with_correction(6000);
+    queue_withdrawal(&mut network, old_id);
+    run_window(&mut network);
+    assert_eq!(count_proposals(&mut network), 0);
+    assert!(network.get_info(PHONE).queued_rejection.unwrap().contains(&new_id.to_string()));
+}
+
+/// Starts a phone that has no account, and knows a gateway whose window has ended.
+fn start_newcomer() -> TestNetwork {
+    let mut network = Setup::create(4, &[[1, 2], [2, 3]]).start();
+    open_window(&mut network, GATEWAY);
+    network.send_request(PHONE, Request::SyncLedger).unwrap();
+    network.set_ledger_reachable(GATEWAY, false);
+    network.advance_time(10 * MINUTE);
+    network
+}
+
+#[test]
+fn proposal_of_a_newcomer_survives_a_restart_beside_a_withdrawal() {
+    for is_off_in_window in [false, true] {
+        let mut network = start_newcomer();
+        fund_account(&mut network, PHONE, 5000);
+        queue_proposal(&mut network, GATEWAY, 400);
+        let id = list_proposal_ids(&mut network)[0];
+        queue_withdrawal(&mut network, id);
+        queue_proposal(&mut network, GATEWAY, 4000);
+        network.advance_time(MINUTE);
+        if is_off_in_window {
+            network.stop_node(PHONE);
+            run_window(&mut network);
+        }
+        network.restart_node(PHONE, DiskState::Intact);
+        run_window(&mut network);
+        assert_eq!(get_account_cents(&mut network, PHONE), 1000);
+    }
+}
+
+/// Restores a newcomer's backup with a proposal that has failed since, and returns the cents that this has spent.
+fn restore_refused_proposal(has_ledger_restarted: bool, has_synced_again: bool) -> u64 {
+    let mut network = start_newcomer();
+    queue_proposal(&mut network, GATEWAY, 4000);
+    let backup = network.copy_disk(PHONE);
+    run_window(&mut network);
+    assert!(network.get_info(PHONE).queued_rejection.unwrap().contains("no account"));
+    if has_ledger_restarted {
+        let records = network.ledger.take_changes().into_iter().map(|(_, record)| record);
+        network.ledger = Ledger::restore(Identity::from_seed(&derive_ledger_seed(0)), records);
+        network.ledger.start_run(1);
+    }
+    fund_account(&mut network, PHONE, 5000);
+    if has_synced_again {
+        open_window(&mut network, GATEWAY);
+        network.send_request(PHONE, Request::SyncLedger).unwrap();
+    }
+    network.restart_node(PHONE, DiskState::Image(backup));
+    run_window(&mut network);
+    assert_eq!(count_proposals(&mut network), 0);
+    5000 - get_account_cents(&mut network, PHONE)
+}
+
+#[test]
+fn backup_does_not_repeat_a_proposal_that_failed_without_an_account() {
+    assert_eq!(restore_refused_proposal(false, false), 0);
+    assert_eq!(restore_refused_proposal(true, true), 0);
+}
+
+/// An open bug of `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "the backup has repeated the refused proposal")]
+fn backup_of_a_newcomer_repeats_no_refused_proposal_after_a_restart_of_the_ledger() {
+    let spent_cents = restore_refused_proposal(true, false);
+    assert_eq!(spent_cents, 0, "the backup has repeated the refused proposal");
+}
+
+#[test]
+fn backup_does_not_repeat_a_refill_that_was_made_and_cancelled_after_a_restart() {
+    let mut network = Setup::create(4, &[[0, 1], [0, 2], [1, 2], [2, 3]]).start();
+    fund_account(&mut network, PHONE, 5000);
+    run_window(&mut network);
+    let request_refill = |network: &mut TestNetwork, index: usize, cents: u64| {
+        let (id, deposit) = (network.list_channels(PHONE)[index].id, Amount(DEPOSIT_CENTS + cents));
+        network.send_request(PHONE, Request::RefillChannel { id, deposit }).unwrap();
+        network.advance_time(MINUTE);
+    };
+    request_refill(&mut network, 0, 1000);
+    network.restart_node(PHONE, DiskState::Intact);
+    request_refill(&mut network, 1, 3000);
+    let backup = network.copy_disk(PHONE);
+    [1, 0].into_iter().for_each(|index| request_refill(&mut network, index, 0));
+    run_window(&mut network);
+    network.restart_node(PHONE, DiskState::Image(backup));
+    run_window(&mut network);
+    assert_eq!(get_account_cents(&mut network, PHONE), 5000);
 }

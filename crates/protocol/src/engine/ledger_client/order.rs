@@ -14,7 +14,7 @@ const SEQUENCE_RATE: u64 = 1 << 16;
 /// Which requests a sync has, and so which sequence it gets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum SyncMode {
-    /// It gets a new sequence if it changes a proposal or a deposit.
+    /// It gets a new sequence if it changes a proposal or a deposit, or follows the cancellation of a refill (U5b).
     Normal,
     /// It has a request of an earlier boot, and keeps the store's sequence. The ledger therefore applies such requests
     /// only if it has seen neither the store's last sync nor a later one (U5a).
@@ -25,7 +25,7 @@ pub enum SyncMode {
 
 /// The content of [`Key::SyncOrder`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
-pub(super) struct SyncOrder {
+pub(in crate::engine) struct SyncOrder {
     #[n(0)]
     sequence: u64,
     /// The [`AccountView::revision`] of the last accepted view.
@@ -34,6 +34,9 @@ pub(super) struct SyncOrder {
     /// For the last recovery that has all of this node's statements. Format 4 used the numbers 2 to 5.
     #[n(6)]
     report: Option<RecoveryReport>,
+    /// The value of `sequence` when a refill was last cancelled.
+    #[n(7)]
+    cancellation_sequence: Option<u64>,
 }
 
 impl SyncOrder {
@@ -59,6 +62,13 @@ impl SyncOrder {
         services.outbox.put(Key::SyncOrder, self);
     }
 
+    /// Makes the next [`SyncMode::Normal`] sync exceed the sequence of a cancelled refill (U5b). Raising it at once
+    /// would let the ledger apply a backup's other requests (U5a).
+    pub fn record_cancellation(&mut self, services: &mut Services) {
+        self.cancellation_sequence = Some(self.sequence);
+        services.outbox.put(Key::SyncOrder, self);
+    }
+
     /// Gives `request` the sequence for `mode`, the last revision and the last report, and signs it.
     pub fn sign_sync_request(
         &mut self,
@@ -66,10 +76,12 @@ impl SyncOrder {
         request: SyncRequest,
         mode: SyncMode,
     ) -> Signed<SyncRequest> {
-        if mode == SyncMode::Normal && request.actions.iter().any(Action::changes_proposal) {
+        let has_change = self.cancellation_sequence == Some(self.sequence)
+            || request.actions.iter().any(Action::changes_proposal);
+        if mode == SyncMode::Normal && has_change {
             self.raise_sequence(services);
         }
-        let Self { sequence, revision, report } = self.clone();
+        let Self { sequence, revision, report, .. } = self.clone();
         let sequence = Some(if mode == SyncMode::CloseOnly { 0 } else { sequence });
         Signed::sign(&services.identity, SyncRequest { sequence, revision, report, ..request })
     }
