@@ -9,6 +9,6 @@
 **Fix.** A node that has pruned invoices, and knows of no loss or restore, says that it deletes unpaid invoices and keeps paid ones. The code stays `unrecorded`, with exit code 4.
 Answering `not_found` lost: on an undetected old disk it would deny a paid invoice. A tombstone lost, because a till could then grow the store without limit.
 
-**Cost.** The old status does not return.
+**Cost.** The old status does not return, so `pruned_invoice_is_confirmed_as_unpaid` is expected to fail.
 
 **Test.** `pruned_invoice_is_not_reported_as_lost_history`.

@@ -10,6 +10,7 @@
 | History omitted a running payment. | It read only the entries. | It lists the running ones on top. |
 | A refill above the account "takes effect". | Nothing compared the two. | The tab warns. A refusal lost, because the account may have been funded since the last sync. |
 | "Latest +8.00" stayed after that sale's refund. | It ignored `refunded_by`. | It says "Refunded". |
+| A channel showed more than its reservation, and 0 offered "Pay now". | Nothing named the fee, and a refused quote was ignored. | Each has a note. |
 | A revoked till was sent to the owner's link, which can spend. | Both had one text. | The till has its own. |
 
 **Cost.** One more request in each poll of the History tab.

@@ -77,7 +77,7 @@ function createRefillControl({ id, depositCents }) {
     const submit = async () => {
       const amountCents = parseAmount(input.value);
       if (amountCents === 0) {
-        throw new Error(translate("channels.zero_refill"));
+        throw new Error(translate("error.zero_amount"));
       }
       const request = { deposit_cents: depositCents + amountCents };
       await callApi(`/v1/channels/${id}/refill`, null, request);
@@ -128,6 +128,8 @@ function createChannelCard(channel, refillControl) {
       createRow(translate("channels.reserved"), formatAmount(own_reserved_cents)),
     own_reserving_cents > 0 &&
       createRow(translate("channels.reserving"), formatAmount(own_reserving_cents)),
+    own_reserved_cents + own_reserving_cents > 0 &&
+      createText(translate("channels.reserved_explanation"), "muted"),
     otherCents > 0 && createRow(translate("channels.held"), formatAmount(otherCents)),
     otherCents > 0 && createText(translate("channels.held_explanation"), "muted"),
   ];

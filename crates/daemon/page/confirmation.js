@@ -216,6 +216,9 @@ function createPaymentForm(
     showFee("–", "–");
     const amounts = readAmounts(null);
     const cents = amounts.amount_cents;
+    if (cents === 0) {
+      return showRefusal(createCard("failure", translate("error.zero_amount")));
+    }
     const limitCents = amounts.max_fee_cents ?? Math.max(Math.floor(cents / 20), 50);
     if (cents > payableCents) {
       const cause = describeShortage(cents, payableCents, reservedCents);

@@ -1,19 +1,25 @@
 //! False or missing answers of the wallet page.
 
-use crate::payments::reservations::start_town_of;
 use crate::support::browser::Browser;
+use crate::support::network::Network;
 
 #[tokio::test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "the page names no fee beside the larger amount")]
-async fn page_explains_why_a_channel_holds_more_than_its_reservation() {
-    let network = start_town_of(3);
-    network.nodes[0].run_json(&["reservation", "open", "Water", "15.00"]);
-    let browser = Browser::open_wallet(&network.nodes[0]).await;
-    browser.wait_for_row("Reserved at Water", "15.00").await;
-    browser.click_label("Channels").await;
-    let row = browser.find_element("//main//div[span='Reserved']/strong").await;
-    let is_explained =
-        row.text().await.unwrap() == "15.00" || browser.read_view().await.contains("fee");
-    assert!(is_explained, "the page names no fee beside the larger amount");
+#[should_panic(expected = "the old entry has the new name")]
+async fn old_entry_keeps_the_name_that_its_payee_had() {
+    let network = Network::start_line(2);
+    let (browser, payee) = (Browser::open_wallet(&network.nodes[0]).await, &network.nodes[1]);
+    browser.click_label("Pay").await;
+    for name in ["Rosa", "Carmen"] {
+        payee.run_json(&["name", name]);
+        browser.enter_target(&payee.get_address()).await;
+        browser.wait_for_text(name).await;
+        browser.click_label("Cancel").await;
+        if name == "Rosa" {
+            network.pay_invoice(0, 1, "1.00");
+        }
+    }
+    browser.click_label("History").await;
+    browser.wait_for_text("Channel deposit").await;
+    assert!(browser.read_view().await.contains("Rosa"), "the old entry has the new name");
 }

@@ -143,3 +143,20 @@ async fn refills_above_the_account_get_a_warning() {
     }
     browser.wait_for_text("You have queued 85.00, but your account held 80.00").await;
 }
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn channel_names_the_fee_of_its_reservation_and_zero_is_not_offered_for_payment() {
+    let network = start_town_of(3);
+    network.nodes[0].run_json(&["reservation", "open", "Water", "15.00"]);
+    let browser = Browser::open_wallet(&network.nodes[0]).await;
+    browser.click_label("Channels").await;
+    browser.wait_for_text("That includes any relay fees").await;
+    browser.wait_for_row("Reserved", "15.02").await;
+    browser.click_labels(["Pay", "Water"]).await;
+    browser.fill_field("amount", "0").await;
+    browser.wait_for_text("Enter at least 0.01").await;
+    assert!(!browser.read_view().await.contains("Pay now"));
+    browser.fill_field("amount", "0.50").await;
+    browser.wait_for_row("Total", "0.50").await;
+}

@@ -4,6 +4,7 @@
 
 mod gateways;
 mod hubs;
+mod invoices;
 mod reservations;
 mod transport;
 
