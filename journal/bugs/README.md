@@ -19,6 +19,7 @@
 - [A compressed list skipped the check for stray addresses](batch-compressed-list.md)
 - [Two batch names that differed in a symbol were one batch](batch-name-symbols.md)
 - ["Week1" paid the batch "Week 1" again](batch-name-without-a-space.md)
+- [A batch neither counted nor resumed private channels](batch-omits-private-channels.md)
 - [A disk image without a later channel paid a mistyped batch again](batch-on-an-image-without-a-channel.md)
 - [A payout never ended at the limit of unfinished payments](batch-payment-limit.md)
 - [Two mistyped batches passed the check for repeats](batch-repeats-that-the-check-missed.md)
@@ -81,6 +82,7 @@
 - [`sim` reported a broken promise on a slow disk](drain-with-a-slow-disk.md)
 - [A payee dropped a secret that had arrived in time (P12, L8)](dropped-secret.md)
 - [A dry run failed, and its batch was paid](dry-run-in-another-order.md)
+- [A dry run took silence for a failure](dry-run-takes-silence-for-failure.md)
 - [A restored wallet trusted a ledger that it had left](earlier-ledger.md)
 - [A return to the earlier release damaged the ledger's database](earlier-release-after-a-first-start.md)
 - [A relay closed after 30 days although the payee had lost nothing](early-close-for-an-intact-payee.md)
@@ -92,10 +94,12 @@
 - [An exchange was late on a radio that many links share](exchange-on-a-shared-radio.md)
 - [A quote called an excluded channel full](excluded-channel-shown-as-full.md)
 - [A full disk under standard output turned an effect into exit code 1](exit-code-on-a-full-output.md)
-- [Open: a paid invoice expired after both ends of its reservation lost their disks](expired-after-both-ends-lose-a-voucher.md)
+- [A paid invoice expired after both ends of its reservation lost their disks](expired-after-both-ends-lose-a-voucher.md)
 - [An expired replacement hid the payment of its sale](expired-replacement-of-a-paid-sale.md)
 - [A failed payment id paid after a disk loss](failed-id-after-disk-loss.md)
 - [A failed handshake was final](failed-link-handshake.md)
+- [Five commands gave a false cause or no note](false-and-missing-notes-of-commands.md)
+- [The simulator called promises broken that correct nodes had kept](false-verdicts-of-the-simulator.md)
 - [Three verdicts went by a wrong fee](fees-in-verdicts.md)
 - [Nobody filed a wiped relay's proof after a long downtime](filing-after-a-downtime.md)
 - [A short visit after a ledger downtime filed no proof](filing-after-a-long-gap.md)
@@ -118,8 +122,9 @@
 - [A downtime of the ledger freezes money beyond the promised 90 days](freeze-after-a-downtime.md)
 - [Open: a funder files its hub channel's close one sync late](funder-files-its-close-one-sync-late.md)
 - [A funder's record never finished without the vendor (V7)](funder-record-without-vendor.md)
-- [Open: a ledger channel is priced with the fee of an unused hub channel](funding-fee-of-an-unused-hub-channel.md)
+- [A ledger channel was priced with the fee of an unused hub channel](funding-fee-of-an-unused-hub-channel.md)
 - [A future time in `--accept-lost-revision` was clamped](future-loss-time.md)
+- [A channel to the gateway itself missed its window](gateway-ignores-a-hint.md)
 - [Faults in the syncs through gateways](gateway-review.md)
 - [The ends of a void channel could open no other](generation-after-void-channel.md)
 - [The history log lacked a reservation](history-log-after-a-kill.md)
@@ -127,7 +132,9 @@
 - [A later roster locked a kiosk out of its home](home-of-a-service-user.md)
 - [A short stall cut a phone off until its next registration](host-route-after-a-stall.md)
 - [A hub's claim and its forwards disagreed](hub-claim-and-its-forwards.md)
+- [A hub that lost its disk lost what it had not redeemed](hub-loses-its-vouchers.md)
 - [The load audit did not know hub payments, and a hub's history missed a fee](hub-payments-in-the-audit.md)
+- [A hub waited for its backups too often, and not always](hub-waits-for-backups.md)
 - [One rolled-back replica of three took over (R4b, R5b)](image-from-a-growth-takes-over.md)
 - [A disk image never learned a later channel in an outage](image-lacks-a-neighbors-channel.md)
 - [Kiosks that had just booted did not learn the kiosks that their stored maps lacked](incomplete-stored-map.md)
@@ -193,6 +200,7 @@
 - [Kiosks kept a wrong map after a neighbor's reboot](map-records-after-a-reboot.md)
 - [The model checks outgrew the tests' memory and time](memory-of-the-model-checks.md)
 - [A batch paid again under a mistyped name](mistyped-batch-name.md)
+- [A newcomer with a mistyped ledger key stayed `queued`](mistyped-key-of-a-newcomer.md)
 - [A mistyped receipt had the wrong exit code](mistyped-receipt-exit-code.md)
 - [A mistyped invoice id let a sale be paid twice](mistyped-replacement.md)
 - [A move of the ledger deleted every proposal](move-of-the-ledger-drops-proposals.md)
@@ -201,9 +209,10 @@
 - [A late failure report made a present phone absent](obsolete-failure-report.md)
 - [A payable invoice failed as `invalid_invoice` beside a reservation](offer-on-an-excluded-channel.md)
 - [A ledger on an old database paid the same money out again](old-ledger-database.md)
+- [An old roster undid a vendor's demotion](old-roster-undoes-a-demotion.md)
 - [Paying an older replacement cancelled the newer one's payment](older-replacement-cancels-payment.md)
-- [Open: through a phone, a kiosk syncs only once in a window](one-sync-through-a-phone-gateway.md)
-- [Open: a phone that keeps its connection is never found as a gateway](online-phone-is-no-gateway.md)
+- [Through a phone, a kiosk syncs only once in a window](one-sync-through-a-phone-gateway.md)
+- [A phone that keeps its connection is never found as a gateway](online-phone-is-no-gateway.md)
 - ["Reserved" rose after a payment from a reservation](opening-counted-as-reserved.md)
 - [A later lost channel took the deposit of an earlier one](order-of-reopenings.md)
 - [An orderly stop left a payment recovering past its deadline](orderly-stop-leaves-a-payment-recovering.md)
@@ -245,6 +254,7 @@
 - [`town plan` wrote a roster that `ledger setup` refuses](plan-above-the-channel-limit.md)
 - [An open plan kept a saved name's former address](plan-kept-a-former-address.md)
 - [A preparation silently omitted a named vendor](plan-omits-named-vendor.md)
+- [The refill policy overlooked queued deposits](policy-and-queued-deposits.md)
 - [Pooling stranded a phone's money](pooling-strands-money.md)
 - [An embedded node could not start again on its own port](port-held-by-a-child-process.md)
 - [A predecessor that ended late let a mistyped batch pay again](predecessor-that-ends-late.md)
@@ -261,7 +271,8 @@
 - [A channel that its proposer learned from the peer took 25 s to open](proposal-peer-key.md)
 - [An upgraded payee could propose in its first visit after a restore](proposal-without-a-revision.md)
 - [A rejected proposal opened a channel after a restart of the ledger](proposal-without-an-account.md)
-- [Open: a pruned invoice is reported as lost history](pruned-invoice-reports-lost-history.md)
+- [`town check` guessed which members an interrupted setup had left](provisional-members.md)
+- [A pruned invoice was reported as lost history](pruned-invoice-reports-lost-history.md)
 - [The Python example printed a traceback](python-example-traceback.md)
 - [A Python program that exited without `stop` could abort](python-exit-without-stop.md)
 - [A restart forgot the requests that a gateway still held](queued-request-after-a-restart.md)
@@ -277,7 +288,7 @@
 - [A quote and its payment disagreed on the reservations to close](quotes-and-released-reservations.md)
 - [One read error on a 0.1 store was reported as corruption](read-error-before-migration.md)
 - [A reboot closed a busy channel between two relays (V14)](reboot-closed-a-busy-channel.md)
-- [Open: a rebooted kiosk skips its refill window](reboot-hides-an-outage-from-refills.md)
+- [A rebooted kiosk skips its refill window](reboot-hides-an-outage-from-refills.md)
 - [A payee released the lock of a payment that it showed as paid (V15)](receipt-before-its-lock.md)
 - [A test's set-up raced a receipt](receipt-before-the-cut.md)
 - [A restored vendor's paid invoice stays unknown after the reservation's close](receipt-of-a-closed-reservation.md)
@@ -325,13 +336,16 @@
 - [A repeated quote limited the fee of the next purchase](repeated-invoice-quote.md)
 - [A repeated preparation reported money that was not reserved](repeated-preparation.md)
 - [A repeated roster and a late statement created one deposit twice](repeated-roster-and-late-statement.md)
+- [A second refill replaced the first without a word](replaced-refill.md)
 - [A new channel forfeited a void one](replaced-void-channel.md)
 - [The replacement of a void channel stayed void after a second restore](replacement-after-a-second-restore.md)
 - [A replayed query read the current accounts](replayed-ledger-query.md)
 - [A replayed visit opened a withdrawn channel](replayed-ledger-requests.md)
 - [The report's map hid its counts, and named no device that was off](report-blamed-the-payee.md)
 - [The ledger ignored the wallets' reports after a recovery](reports-after-a-recovery.md)
+- [A request's sequence did not show whether it had ended](request-ends-without-a-sequence.md)
 - [The request that woke a phone was judged before its first link](request-is-judged-before-the-first-link.md)
+- [A queued request was lost, or repeated by a backup](request-lifecycle.md)
 - [A paused node paid a batch long after its client had left](request-of-a-client-that-has-left.md)
 - [A sleeping leaf missed the deadlines of its requests](requests-of-a-sleeping-leaf.md)
 - [A batch's rerun was refused as a duplicate of its own payment](rerun-refused-for-its-own-payment.md)
@@ -357,6 +371,7 @@
 - [A restored wallet said that the right ledger had no account for it](restored-wallet-denies-its-account.md)
 - [A restored wallet forced a close with its backup's state](restored-wallet-forces-old-state.md)
 - [`pay-all --out` replaced a symbolic link](result-file-replaced-a-link.md)
+- [The page dropped results, and refused thousands](results-that-the-page-dropped.md)
 - [A resume starved behind the messages of 400 payments](resume-behind-payment-messages.md)
 - [A payee refused every retry after its late proofs had expired (S11, L5)](retry-after-late-proofs.md)
 - [A payment used up its attempts after a relay became free](retry-behind-a-free-relay.md)
@@ -385,6 +400,7 @@
 - [Renaming a vendor in a roster created its channel again](setup-renamed-vendor.md)
 - [Rows of totals in a roster got money](setup-rows-of-totals.md)
 - [One wallet under two names passed the roster's checks](setup-two-names-for-one-wallet.md)
+- [Quotes, payments and the balance each had their own idea of a channel's money](several-definitions-of-spendable-money.md)
 - [A short payment of prepared money failed after a reboot with a kiosk off](short-payment-after-a-reboot.md)
 - [The wait for a resume outlasted a short timeout](short-timeout-during-a-resume.md)
 - [`pay --all --timeout 2` was refused although its quote passed](short-timeout-of-pay-all.md)
@@ -397,8 +413,10 @@
 - [Two phones that had slept at the same time never used their channel again](sleepers-lose-each-other.md)
 - [An amount with a decimal comma was read as a whole amount and a count](split-amount-before-a-count.md)
 - [A split does not take prepared money beside a route that carries a part](split-beside-a-partial-route.md)
-- [Open: a split is refused if it needs over three quarters of a kiosk channel](split-over-a-shared-kiosk-channel.md)
+- [A split was refused if it needed over three quarters of a kiosk channel](split-over-a-shared-kiosk-channel.md)
+- [A waiting split payment probed without a pause, and each step got slower](split-probes-for-a-day.md)
 - [A split row of a batch never took back prepared money](split-row-without-release.md)
+- [The cluster's wallets prepared one after another, and the simulator's at once](staggered-preparation.md)
 - [A node's own answers to proposals overruled its user](stale-answers-to-proposals.md)
 - [Takings were wrong after a boot on a replaced store](stale-history-index.md)
 - [A ledger with an unset clock stopped payments between correct clocks](stale-ledger-time.md)
@@ -441,6 +459,7 @@
 - [The checker missed a lock that only a loaded state showed](uncovered-relay-lock.md)
 - [An `unknown` payment held a fresh invoice](unknown-payment-holds-invoice.md)
 - [Requests for a node's key do not count toward its limit for strangers](unlimited-key-queries.md)
+- [`town check` overlooked an unplanned channel with a vendor](unplanned-channel-with-a-vendor.md)
 - [The quote of `pay --all` probed no route through a phone](unprobed-quote-of-all-funds.md)
 - [The reservation policy counted money that no payment could reach](unreachable-money-in-the-policy.md)
 - [`?is_repeat=true` was ignored, and paid](unread-request-fields.md)
@@ -452,6 +471,7 @@
 - [The close of a channel whose ends never met was not paid](unused-channel-close.md)
 - [An old "You own" was not marked as estimated](unverified-balance-without-its-mark.md)
 - [A wallet without the ledger's key trusted any refill](unverified-refill.md)
+- [Two phones chose each other as their uplink](uplink-cycles.md)
 - [Usage errors ignored `--json`](usage-errors-as-json.md)
 - [A vendor that refused customers was 20% full](vendor-full-through-reservations.md)
 - [A vendor that lost its store refunded a saved voucher, and showed it as paid](vendor-loses-voucher.md)
@@ -466,6 +486,7 @@
 - [A voucher on two reservations was paid on only one](voucher-on-ended-reservation.md)
 - [A batch closed the reservation that was to pay one of its rows](voucher-row-after-release.md)
 - [A new channel forfeited unredeemed vouchers](vouchers-on-a-void-channel.md)
+- [Closing an old proposal dropped the queued one that corrects it](withdrawal-drops-a-correction.md)
 - [A withdrawal succeeded while a changed proposal remained](withdrawal-of-replaced-proposal.md)
 - [`cluster worker` deleted real wallets](worker-deletes-real-homes.md)
 - [A worker that was killed while its nodes started ended the run](worker-killed-before-start.md)

@@ -2,6 +2,7 @@
 
 - [A vendor that never returns](absent-beneficiary.md)
 - [Authenticating the mesh](authenticated-mesh.md)
+- [Background traffic: what a town sends while no customer waits](background-traffic.md)
 - [The balance states only signed figures](balance-without-estimates.md)
 - [Paying a spreadsheet without paying twice](batch-payments.md)
 - [A payment follows its quote](binding-quotes.md)
@@ -27,8 +28,10 @@
 - [Dishonest devices that know the defences](dishonest-devices.md)
 - [Taps that land on the next screen](double-taps.md)
 - [Routing around a neighbor that acknowledges and drops](dropping-neighbors.md)
+- [Early hedges, and congestion by class](early-hedges.md)
 - [A runtime under the daemon](embedding.md)
 - [One link model, gateway threads and reliable sessions](emulator-process.md)
+- [The emulator starts a frame when its node sent it](emulator-send-times.md)
 - [One cause per failure, and advertised fees](failure-causes.md)
 - [The fault search](fault-search.md)
 - [The ledger shows a lost funding lock from its offerer's filed state (V14d)](filed-locks.md)
@@ -47,6 +50,7 @@
 - [Parts that wait for other parts (M1, M2, P5)](incomplete-sets.md)
 - [Floods of packets, replicas and locks](jamming.md)
 - [Routes between kiosks](kiosk-routing.md)
+- [Copies that lag behind](lagging-bundles.md)
 - [How the ledger decides a close](ledger-disputes.md)
 - [Ledger syncs over the mesh](ledger-over-the-mesh.md)
 - [Recovery by statements, instead of an incremental repair](ledger-recovery.md)
@@ -89,8 +93,14 @@
 - [Refills of an open channel](refills.md)
 - [A refund proves that it is one (P14)](refund-token.md)
 - [The draws of a voucher share a last hop or an expiry (V16c to V16e)](related-draws.md)
+- [When a relay asks for closes](relay-room.md)
+- [A commit renames the store's copy marker](renamed-copy-marker.md)
+- [The limits of the replication in a large town](replication-at-scale.md)
 - [Replication along an age gradient](replication.md)
+- [An offline node sends its last sync again](resent-offline-syncs.md)
 - [Where the wallet reserves money](reservation-policy.md)
+- [Reservation work that pays nothing](reservation-retries.md)
+- [What a wallet reserves over the radio](reservations-over-the-radio.md)
 - [Finding channel paths without a global map](route-discovery.md)
 - [Links that share a radio](shared-radio.md)
 - [Ten full days of `storm`: fewer packets, and a region for each thread](simulator-regions.md)

@@ -11,6 +11,7 @@
 - [Hubs and idle phones in seven short towns](hubs-in-short-towns.md)
 - [The independent check](independent-check.md)
 - [Making the comparison with LDK fair](ldk-benchmark.md)
+- [What reach costs, and what a wallet's plan can win](limits-of-reach.md)
 - [What three changes of the mesh cost](mesh-fixes.md)
 - [The nodes' computation in a simulated town](node-computation.md)
 - [Payments per second through one relay](node-throughput.md)
