@@ -131,25 +131,51 @@ fn start_fan(kiosk_count: usize, payer_cents: u64, kiosk_cents: u64) -> RosterTo
     RosterTown::start(&Vec::from_iter(channels))
 }
 
+/// Pays all that the payer can send, once its quote has `part_count` parts.
+fn pay_all_in_parts(channels: &[Channel], part_count: usize) -> Value {
+    let town = RosterTown::start(channels);
+    town.wait_until_idle();
+    wait_until("the payer knows every route", || {
+        let arguments = ["pay", &town.addresses["payee"], "--all", "--quote", "--json"];
+        town["payer"].run(&arguments).parse_json()["part_count"] == part_count
+    });
+    let payment = town.pay_payee(&["--all"]);
+    assert_eq!(payment["status"], "saved", "{payment}");
+    assert_eq!(payment["part_count"], part_count, "{payment}");
+    payment
+}
+
+/// A kiosk applies its share only to locks from `MIN_LIMITED_RANK` on.
 #[test]
-fn parts_through_one_kiosk_stay_within_its_share() {
-    let town = RosterTown::start(&[
+fn two_parts_through_one_kiosk_take_all_its_funds() {
+    let channels = [
         make_channel("payer", "kiosk-a", 12_000, 0),
         make_channel("kiosk-a", "kiosk-b", 12_000, 0),
         make_channel("kiosk-b", "payee", 6_000, 0),
         make_channel("kiosk-b", "kiosk-c", 6_000, 0),
         make_channel("kiosk-c", "payee", 6_000, 0),
-    ]);
-    town.wait_until_idle();
-    // Two parts may lock 90.00 of kiosk-a's 120.00, with three fees of later relays.
-    let expected_cents = 9_000 - 3 * FEE_CENTS;
-    wait_until("the payer knows both routes", || {
-        let arguments = ["pay", &town.addresses["payee"], "--all", "--quote", "--json"];
-        town["payer"].run(&arguments).parse_json()["part_count"] == 2
-    });
-    let payment = town.pay_payee(&["--all"]);
-    assert_eq!(payment["amount_cents"], expected_cents, "{payment}");
+    ];
+    let payment = pay_all_in_parts(&channels, 2);
+    assert_eq!(payment["amount_cents"], 12_000 - 5 * FEE_CENTS, "{payment}");
     assert_eq!(payment["fee_cents"], 5 * FEE_CENTS);
+}
+
+/// The last of the five parts has `MIN_LIMITED_RANK` at kiosk-a.
+#[test]
+fn parts_through_one_kiosk_stay_within_its_share() {
+    let mut channels = vec![
+        make_channel("payer", "kiosk-a", 12_000, 0),
+        make_channel("kiosk-a", "kiosk-b", 12_000, 0),
+    ];
+    for kiosk in (0..5).map(|index| format!("kiosk-{index}")) {
+        channels.push(make_channel("kiosk-b", &kiosk, 2_000, 0));
+        channels.push(make_channel(&kiosk, "payee", 2_000, 0));
+    }
+    let payment = pay_all_in_parts(&channels, 5);
+    // The routes carry 100.00, but the parts may lock 90.00 of kiosk-a's 120.00. That includes
+    // the fees of two later relays for each part.
+    assert_eq!(payment["amount_cents"], 9_000 - 10 * FEE_CENTS, "{payment}");
+    assert_eq!(payment["fee_cents"], 15 * FEE_CENTS);
 }
 
 #[test]
