@@ -121,13 +121,22 @@ fn state_that_outlasts_a_contact_is_transferred_over_several() {
     check_payments_after_burst(&["--set", "slot_count=256"]);
 }
 
+/// The repeats of the burst's accepts exceed what node 4 takes from the kiosks without a credential beside it.
+#[test]
+#[ignore = "slow"]
+fn repeats_of_a_burst_block_no_later_payment() {
+    for seed in ["3", "6", "13"] {
+        check_payments_after_burst(&["--set", "slot_count=256", "--seed", seed]);
+    }
+}
+
 fn check_payments_after_burst(options: &[&str]) {
     let directory = write_scenario(build_scenario());
     run_simulator(&directory, options);
     let results = csv::Reader::from_path(directory.path().join("out/results.csv"));
     let rows = results.unwrap().into_records();
     let statuses = rows.skip(BURST_PAYMENT_COUNT).map(|row| row.unwrap()[1].to_owned());
-    assert_eq!(Vec::from_iter(statuses), ["saved"; 2], "the payments after the burst");
+    assert_eq!(Vec::from_iter(statuses), ["saved"; 2], "the payments after the burst, {options:?}");
 }
 
 /// Without congestion control, the share from the burst on is half of that before it.

@@ -91,8 +91,9 @@ pub struct Carry {
     /// Whether a person waits for the message. For a few seconds it is then replicated at the speed
     /// of the links, at several times the cost.
     pub is_urgent: bool,
-    /// Whether an earlier transmission got no answer. Its delivery is then proven even on a lossy radio.
-    pub is_repeat: bool,
+    /// The earlier transmissions that got no answer. The delivery of a repeat is proven even on a lossy
+    /// radio, and its load does not count against messages with a lower `retry_count`.
+    pub retry_count: u32,
 }
 
 /// A message for [`Mesh::send`](crate::Mesh::send).

@@ -27,6 +27,12 @@ impl RateLabel {
         Self((u16::BITS - unit_count.saturating_sub(1).leading_zeros()) as u8).min(Self::MAX)
     }
 
+    /// The label with which a message starts after `retry_count` earlier transmissions. No meter then counts
+    /// a backlog of repeats against its source's newer messages. It is never excess by itself.
+    pub fn from_retry_count(retry_count: u32) -> Self {
+        Self(retry_count.min(Self::QUOTA.0.into()) as u8)
+    }
+
     /// The steps beyond the quota.
     pub fn get_excess_level(self) -> u8 {
         self.0.saturating_sub(Self::QUOTA.0)
@@ -68,6 +74,12 @@ mod tests {
     fn label_is_the_logarithm_of_the_load() {
         let labels = [0.0, 1.0 / 256.0, 0.005, 1.0, 1.01, 64.0, 1e9].map(RateLabel::from_load);
         assert_eq!(labels, [0, 0, 1, 8, 9, 14, 15].map(RateLabel));
+    }
+
+    #[test]
+    fn label_of_a_repeat_grows_up_to_the_quota() {
+        let labels = [0, 1, 8, 9, u32::MAX].map(RateLabel::from_retry_count);
+        assert_eq!(labels, [0, 1, 8, 8, 8].map(RateLabel));
     }
 
     #[test]

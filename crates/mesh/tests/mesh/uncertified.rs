@@ -1,7 +1,7 @@
 //! The quotas of neighbors that have no credential.
 
 use meshpay_base::NodeKind;
-use meshpay_mesh::DropReason;
+use meshpay_mesh::{Carry, DropReason, Message};
 
 use crate::network::{LEDGER, Network, create_message, get_credential, get_key};
 
@@ -51,6 +51,26 @@ fn busy_stranger_is_limited_and_displaces_no_other() {
     let [busy_count, quiet_count] = count_lost_messages(&mut create_network(2, false, true));
     assert!(busy_count > 500, "{busy_count}");
     assert_eq!(quiet_count, 0);
+}
+
+/// With a `retry_count` of 0, the two kinds of messages are one flood.
+#[test]
+fn repeats_beyond_the_quota_displace_no_newer_message_of_their_source() {
+    for (retry_count, expects_loss) in [(0, true), (1, false), (100, false)] {
+        let mut network = create_network(1, false, true);
+        let carry = Some(Carry { retry_count, ..Carry::default() });
+        for index in 0..1000u16 {
+            let create_payload = |marker| [&[marker; 398][..], &index.to_le_bytes()].concat();
+            network.send(BUSY_PHONE, Message { carry, ..create_message(1, &create_payload(0)) });
+            if index % 25 == 0 {
+                network.send(BUSY_PHONE, create_message(1, &create_payload(1)));
+            }
+            network.run_for_ms(40);
+        }
+        network.run_for_ms(2000);
+        let delivered_count = network.iter_deliveries(1).filter(|it| it.1[0] == 1).count();
+        assert_eq!(delivered_count < 40, expects_loss, "{delivered_count} at {retry_count}");
+    }
 }
 
 #[test]

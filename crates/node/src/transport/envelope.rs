@@ -192,7 +192,7 @@ impl Envelopes {
                 purge_token,
                 spread,
                 is_urgent,
-                is_repeat: retry_count > 0,
+                retry_count,
             }),
             topic: get_mesh_topic(message),
             payload,
