@@ -28,6 +28,10 @@ pub(crate) struct State {
 }
 
 impl State {
+    fn get_signed_version(&self) -> u64 {
+        self.version.saturating_add(u64::from(self.pending_list.is_some()))
+    }
+
     fn has_same_content(&self, other: &State) -> bool {
         (self.hash, self.balances, self.refills) == (other.hash, other.balances, other.refills)
     }
@@ -74,6 +78,8 @@ pub(crate) struct EndState {
     resume_floor: Option<u64>,
     /// A disk loss from which the end has not resumed.
     unrecovered_loss_time: Option<Time>,
+    /// When the first resume after a disk loss advanced the loaded state, and so showed the loss to the node; sorted.
+    pub loss_detection_times: Vec<Time>,
     /// The time and version of a report that was two or more versions ahead of the peer.
     lead: Option<(Time, u64)>,
     /// When the end lost its disk, or loaded a version that it had not reported; sorted.
@@ -132,7 +138,7 @@ impl EndState {
         {
             self.gap_times.push(time);
         }
-        let signed_version = version.saturating_add(u64::from(state.pending_list.is_some()));
+        let signed_version = state.get_signed_version();
         let last_versions = self.versions.last().map(|last| (last.version, last.signed_version));
         if last_versions != Some((version, signed_version)) {
             self.versions.push(VersionChange { time, version, signed_version });
@@ -261,7 +267,12 @@ fn check_resume(
     is_peer_honest: bool,
 ) {
     let end = &mut channel.ends[report.side];
-    end.unrecovered_loss_time = None;
+    let versions = (report.state.version, report.state.get_signed_version());
+    let is_advanced =
+        end.versions.last().is_some_and(|it| (it.version, it.signed_version) < versions);
+    if end.unrecovered_loss_time.take().is_some() && is_advanced {
+        end.loss_detection_times.push(report.time);
+    }
     let Some(floor) = end.resume_floor.take() else { return };
     let (version, context) = (report.state.version, report.get_context());
     findings.check_rule(Rule::NoOldState, context, report.cause == StateCause::Resumed, || {

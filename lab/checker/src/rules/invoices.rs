@@ -74,15 +74,29 @@ fn find_defect(run: &Run, payment: &Payment, request: &Request) -> Option<&'stat
 }
 
 impl Run {
-    /// Returns whether the funder of a direct reservation at `payee` has lost its disk between its opening and `time`.
-    /// It can then not show a restarted `payee` that no voucher paid an invoice (V15h).
+    /// Returns whether the funder of a direct reservation at `payee` has lost its disk between its opening and `time`, or
+    /// has detected an earlier loss only in a later boot. It can then not show a restarted `payee` that no voucher paid
+    /// an invoice (V15h).
     fn has_funder_lost_disk(&self, payee: NodeId, time: Time) -> bool {
         self.reservations.iter().any(|reservation| {
-            let funder = reservation.funder.map(|funder| self.get_node(funder));
-            let loss_time = funder.and_then(|it| it.find_disk_loss(reservation.start_time));
+            let start_time = reservation.start_time;
             reservation.hub_channel_index.is_none()
                 && reservation.get_beneficiary() == Some(payee)
-                && loss_time.is_some_and(|it| it <= time)
+                && reservation.funder.is_some_and(|funder| {
+                    self.get_node(funder).find_disk_loss(start_time).is_some_and(|it| it <= time)
+                        || self.has_detected_loss_after_restart(funder, start_time, time)
+                })
+        })
+    }
+
+    /// Returns whether a channel showed `node` a disk loss between its first restart after `start` and `end`. The node
+    /// cannot tell whether that loss precedes `start`.
+    fn has_detected_loss_after_restart(&self, node: NodeId, start: Time, end: Time) -> bool {
+        let Some((_, boot_time)) = self.get_node(node).find_outage(start) else { return false };
+        self.get_node(node).channel_indices.iter().any(|&index| {
+            let channel = &self.channels[index];
+            let detection_times = &channel.ends[channel.get_side(node)].loss_detection_times;
+            detection_times.iter().any(|time| (boot_time..=end).contains(time))
         })
     }
 

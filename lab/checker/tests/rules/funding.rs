@@ -265,6 +265,49 @@ fn invoice_of_a_rebooted_payee_may_be_unknown_only_if_its_funder_has_lost_its_di
 }
 
 #[test]
+fn disk_loss_before_a_reservation_allows_unknown_only_if_a_later_boot_detects_it() {
+    use meshpay_history::InvoiceStatus::{Open, Unknown};
+    // The funder's channel resumes at `resume_time_s`, and the invoice becomes unknown at 6 s.
+    for (first_fault, has_rebooted, resume_time_s, resumed_version, is_allowed) in [
+        (FaultKind::EmptyDisk, true, 5.0, 2, true),
+        (FaultKind::StaleDisk, true, 5.0, 2, true),
+        (FaultKind::Reboot, true, 5.0, 2, false),
+        (FaultKind::EmptyDisk, false, 5.0, 2, false),
+        (FaultKind::EmptyDisk, true, 3.5, 2, false),
+        (FaultKind::EmptyDisk, true, 7.0, 2, false),
+        (FaultKind::EmptyDisk, true, 5.0, 0, false),
+    ] {
+        let mut history = History::new(&[]);
+        let resume_within = |history: &mut History, range: std::ops::Range<f64>| {
+            if range.contains(&resume_time_s) {
+                history.get_end(0, 0).version = resumed_version;
+                history.set_time(resume_time_s).report_state(0, 0, StateCause::Resumed);
+            }
+        };
+        history.set_time(1.0).restart_node(PAYER, first_fault);
+        let route = [RELAY, PAYEE].map(|node| get_identity(node).address()).to_vec();
+        let event =
+            NodeEvent::Reservation { reservation: RESERVATION, route, capacity: CAPACITY, fee: 0 };
+        history.set_time(2.0).push(Entry::Node { node: PAYER, event });
+        history.set_time(3.0).push(Entry::Invoice { index: 0, status: Open });
+        history.push_reply(Failed, None).restart_node(PAYEE, FaultKind::Reboot);
+        resume_within(&mut history, 3.0..4.0);
+        if has_rebooted {
+            history.set_time(4.0).restart_node(PAYER, FaultKind::Reboot);
+        }
+        resume_within(&mut history, 4.0..6.0);
+        history.set_time(6.0).push(Entry::Invoice { index: 0, status: Unknown });
+        resume_within(&mut history, 6.0..8.0);
+        let verdict = history.close_channels().check_records().unwrap();
+        assert_eq!(
+            verdict.violations.iter().all(|it| it.rule != FinalInvoice),
+            is_allowed,
+            "{first_fault:?}, {has_rebooted}, {resume_time_s} s, version {resumed_version}"
+        );
+    }
+}
+
+#[test]
 fn committed_voucher_that_the_payee_shows_as_paid_must_be_redeemed() {
     for (total, is_paid) in [(AMOUNT, true), (0, false)] {
         let mut history = History::new_reserved();

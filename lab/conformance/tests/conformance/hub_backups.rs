@@ -95,10 +95,20 @@ fn hub_is_paid_after_a_disk_loss_at_any_step_of_overlapping_payments() {
 
 #[test]
 fn hub_is_paid_although_the_funder_has_lost_its_disk_too() {
-    for lose_disk in DISK_LOSSES {
+    let [wipe, restore] = DISK_LOSSES;
+    // Only a disk image waits for the ledger, or for the timeout (H5d).
+    for (lose_disk, has_ledger, delay) in [
+        (wipe, false, Duration::ZERO),
+        (wipe, true, Duration::ZERO),
+        (restore, true, Duration::ZERO),
+        (restore, false, BACKUP_TIMEOUT),
+    ] {
         let mut world = create_lost_at_both_ends(lose_disk);
-        world.sync_ledger(HUB);
+        if has_ledger {
+            world.sync_ledger(HUB);
+        }
         world.run_until_stable(|_| true).unwrap();
+        world.advance_time(delay);
         world.close_reservation(FUNDER, 0);
         world.run_until_stable(|_| true).unwrap();
         assert!(!is_last_hop_open(&world));

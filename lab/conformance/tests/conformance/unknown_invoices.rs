@@ -74,6 +74,44 @@ fn reservation_from_after_the_loss_lets_an_invoice_expire() {
     assert_eq!(world.get_invoice_status(BENEFICIARY, invoice), Some(InvoiceStatus::Expired));
 }
 
+/// With and without `is_paid`, every node has the same store when the late peer shows the funder its earlier loss.
+#[test]
+fn loss_that_a_later_boot_of_the_funder_detects_makes_an_invoice_unknown() {
+    const LATE_PEER: NodeIndex = 3;
+    for (has_funder_restarted, is_paid, expected) in [
+        (false, false, InvoiceStatus::Expired),
+        (true, false, InvoiceStatus::Unknown),
+        (true, true, InvoiceStatus::Unknown),
+    ] {
+        let setup = meshpay_conformance::Setup::build_graph(&[[0, 1], [1, 2], [0, LATE_PEER]]);
+        let mut world = World::new(&setup);
+        world.pay(&[FUNDER, LATE_PEER], 1);
+        world.deliver_all();
+        world.wipe(FUNDER);
+        world.run_until_stable(|packet| !packet.involves(LATE_PEER)).unwrap();
+        world.reserve(&FUNDING_PATH, 10);
+        world.run_until_stable(|packet| !packet.involves(LATE_PEER)).unwrap();
+        let invoice = world.create_invoice(BENEFICIARY, 4);
+        let mut restart = World::reboot as Restart;
+        if is_paid {
+            [FUNDER, BENEFICIARY].into_iter().for_each(|node| world.back_up(node));
+            let payment = world.pay_by_voucher([FUNDER, BENEFICIARY], 4, Some(invoice));
+            world.deliver_matching(is_direct);
+            assert_eq!(world.get_status(payment), Some(Status::Saved));
+            restart = World::restore;
+        }
+        world.drop_packets();
+        if has_funder_restarted {
+            restart(&mut world, FUNDER);
+        }
+        world.run_until_stable(|packet| !packet.involves(BENEFICIARY)).unwrap();
+        world.drop_packets();
+        restart(&mut world, BENEFICIARY);
+        world.run_until_stable(|_| true).unwrap();
+        assert_eq!(world.get_invoice_status(BENEFICIARY, invoice), Some(expected));
+    }
+}
+
 /// The close request at the ledger is a signed type, which has no room for the mark.
 #[test]
 #[should_panic(expected = "the paid invoice has expired")]
