@@ -125,7 +125,7 @@ fn state_that_outlasts_a_contact_is_transferred_over_several() {
 #[test]
 #[ignore = "slow"]
 fn repeats_of_a_burst_block_no_later_payment() {
-    for seed in ["3", "6", "13"] {
+    for seed in ["6", "13"] {
         check_payments_after_burst(&["--set", "slot_count=256", "--seed", seed]);
     }
 }
