@@ -130,6 +130,16 @@ fn repeats_of_a_burst_block_no_later_payment() {
     }
 }
 
+/// An open bug of `docs/known-issues.md`. About one seed in twenty fails.
+#[test]
+#[ignore = "slow"]
+#[should_panic(expected = "the payments after the burst")]
+fn payments_after_a_burst_succeed_whichever_frames_are_lost() {
+    for seed in 0..128 {
+        check_payments_after_burst(&["--set", "slot_count=256", "--seed", &seed.to_string()]);
+    }
+}
+
 fn check_payments_after_burst(options: &[&str]) {
     let directory = write_scenario(build_scenario());
     run_simulator(&directory, options);

@@ -25,7 +25,7 @@ function convertDigit(digit) {
  * notation has groups of two before the last.
  */
 const AMOUNT_PATTERN =
-  /^(?=\D?\d)(?<units>\d*|\d{1,3}(?<group>[., ])(?:\d{2,3}\k<group>)*\d{3})(?:(?<mark>[.,])(?<decimals>\d{0,2}))?$/;
+  /^(?=\D?\d)(?<units>\d*|\d{1,3}(?<group>[., ])(?:(?:\d{3}|\d{2}(?=,))\k<group>)*\d{3})(?:(?<mark>[.,])(?<decimals>\d{0,2}))?$/;
 const MAX_UNIT_DIGIT_COUNT = 10;
 
 /**

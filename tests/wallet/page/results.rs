@@ -30,7 +30,18 @@ async fn till_takes_an_amount_with_a_thousands_separator() {
     for (text, expected_cents) in [("1 000", 100_000), ("1,250,000", 125_000_000), ("7", 700)] {
         assert_eq!(parse(text).await, expected_cents, "{text}");
     }
-    for text in ["1.250", "2,500", "1,2.5", "1.234.56", "1 2.50", "1,234 567.00", "1 00", ".", ""] {
+    for text in [
+        "1.250",
+        "2,500",
+        "1,2.5",
+        "1.234.56",
+        "1 2.50",
+        "1,234 567.00",
+        "1 00",
+        "1.50.000",
+        ".",
+        "",
+    ] {
         assert_eq!(parse(text).await, json!(null), "{text}");
     }
     browser.request_payment("1,250.00").await;

@@ -6,7 +6,7 @@ use meshpay_protocol::FailureReason;
 use meshpay_routing::RouterOptions;
 
 use crate::network::Network;
-use crate::towns::{create_detour, create_network};
+use crate::towns::{BALANCE_CENTS, create_detour, create_network};
 
 const PAYER: usize = 0;
 const PAYEE: usize = 1;
@@ -29,6 +29,18 @@ fn lock_toward_a_silent_phone_is_hedged_before_a_probe_returns() {
     let payment = network.pay_invoice(PAYER, PAYEE, 100);
     assert_eq!((payment.result, payment.attempt_count), (Some(Ok(vec![3, 4, PAYEE])), 2));
     assert!(payment.duration < Duration::from_secs(1), "{:?}", payment.duration);
+}
+
+#[test]
+fn hedge_that_could_freeze_the_money_of_the_next_purchase_is_not_early() {
+    let are_early = [2, 3].map(|balance_factor| {
+        let mut network = create_phones(&TWO_ROUTES, 2);
+        network.mesh.silent_nodes.insert(PAYER);
+        let payment = network.pay_invoice(PAYER, PAYEE, 2 * BALANCE_CENTS / balance_factor);
+        assert_eq!(payment.result, Some(Ok(vec![3, 4, PAYEE])));
+        payment.duration < Duration::from_secs(1)
+    });
+    assert_eq!(are_early, [false, true]);
 }
 
 #[test]
