@@ -31,6 +31,7 @@
 - [A burst of requests ended replicas](burst-exhausts-replica-descriptors.md)
 - [A call from a radio callback deadlocked or panicked the node](calls-from-a-radio-callback.md)
 - [A channel list from before the first boot rejected every peer](channel-list-from-init.md)
+- [The checker overlooked a disk loss that a funder detects late](checker-overlooked-a-late-detected-loss.md)
 - [The checker expected a second signature for a lock that was closed](checker-reopened-lock.md)
 - [A packet for a forgotten phone circled until its hop limit](circling-lookups.md)
 - [A long downtime left too little time for three visits in sequence](claim-period-after-a-downtime.md)
@@ -86,6 +87,7 @@
 - [A restored wallet trusted a ledger that it had left](earlier-ledger.md)
 - [A return to the earlier release damaged the ledger's database](earlier-release-after-a-first-start.md)
 - [A relay closed after 30 days although the payee had lost nothing](early-close-for-an-intact-payee.md)
+- [An early hedge froze the money of the next purchase](early-hedge-froze-the-next-purchase.md)
 - [An embedded node that had ended answered `interrupted`](ended-embedded-node.md)
 - [A replica on a slow link got snapshots for ever](endless-snapshots.md)
 - [A wallet restored after two refills counted spent money](estimate-after-two-refills.md)
@@ -336,6 +338,7 @@
 - [A repeated quote limited the fee of the next purchase](repeated-invoice-quote.md)
 - [A repeated preparation reported money that was not reserved](repeated-preparation.md)
 - [A repeated roster and a late statement created one deposit twice](repeated-roster-and-late-statement.md)
+- [A node's repeats made a relay drop its new messages](repeats-label-new-messages.md)
 - [A second refill replaced the first without a word](replaced-refill.md)
 - [A new channel forfeited a void one](replaced-void-channel.md)
 - [The replacement of a void channel stayed void after a second restore](replacement-after-a-second-restore.md)
