@@ -68,7 +68,7 @@ A prepared `patchy` of 315 nodes kept all five promises with its drain, and so d
 
 ## What stands in the way
 
-- **The result at 6,300 nodes is not measured.** A run takes 3 CPU hours. Queues cost 4.2 points there, against 0.5 at 2,520 nodes, and hedges do not shorten them.
+- **At 6,300 nodes,** all changes together took the prepared town [from 64.1 to 72.4%](../../docs/performance.md#partly-connected-town). Queues still cost 3.2 points there, against 4.2 before, and hedges do not shorten them.
 - **A hedge can also meet an absent phone,** and then holds a second amount until that phone returns. How much more money is locked was not measured.
 - **A stalled payment ignores its probes.** After 2 s, a wallet with reclaimable reservations turns to a split, and a probe that confirms a route then starts no lock. That made 1 of 415 purchases late.
 

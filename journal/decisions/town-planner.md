@@ -42,7 +42,7 @@ Eight hubs are a little better, but three failures would then take both kiosks o
 
 ## In the simulator
 
-[Performance](../../docs/performance.md#planned-channels) has the figures. They are within 1 point of the replay for `storm`, and 3 above it for `tight`, where reservations pay at counters without a kiosk.
+[The journal](../measurements/release-0-5.md#the-storm-at-7a291a8f) has the figures. They are within 1 point of the replay for `storm`, and 3 above it for `tight`, where reservations pay at counters without a kiosk.
 
 Two presets with 1,260 nodes and seed 1 ran only their first hours, planned: `patchy` had 93.3% until 14,400 s, and `scattered-days` 86.6% until 10,800 s. Their runs on the given channels did not finish.
 Before hubs, those had 78 and 56% in the first two hours of trade. `scattered-days` with 6,300 nodes and 178,000 private channels was simulated for 1,800 s, which is before its first payment. Its replay, without reservations, pays 69%.

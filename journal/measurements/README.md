@@ -25,5 +25,6 @@
 - [1,000 reservations at once](reservation-bursts.md)
 - [The simulator's speed](simulator-speed.md)
 - [The storm's ten days at full size](ten-days-at-full-size.md)
+- [Release 0.5 against the work on speed, town by town](towns-after-the-speed-work.md)
 - [The simulator's speed, and twelve short towns after uplinks and refills](uplinks-and-refills-in-short-towns.md)
 - [Where the time of a counter payment goes](where-the-time-goes.md)

@@ -66,7 +66,28 @@ The changes were not measured one by one, and none at full size.
 ## 6,300 processes
 
 The question for several machines: do all promises hold when a whole machine loses power and its unsynced writes in the peak, and does the simulator predict the cost? One machine cannot lose only a part of its power.
-The commit is 7a291a8f, and [Performance](../../docs/performance.md#real-processes) has the commands and the table. The run took 26 minutes, of which the drain took 4, and ended by itself.
+The commit is 7a291a8f. The run took 26 minutes, of which the drain took 4, and ended by itself.
+
+6,300 processes on six machines with 8 cores ran 15 minutes of the storm's peak, with a seventh machine for the emulated radio and the ledger.
+One machine lost power after 272 s, and its 1,050 nodes were back 84 s later. The simulator got the same reboots. Both runs kept all five promises.
+
+```sh
+meshpay scenario generate storm --seed 301 --duration-s 4500 --pre-storm-s 300 --out town
+lab/scripts/cut_scenario.py town 3600 4500 peak
+meshpay cluster run peak --out real --worker ...
+lab/scripts/replay_power_loss.py peak real/history.jsonl faulty && meshpay sim faulty --out simulated
+lab/scripts/compare_periods.py peak real simulated --fault 271.5 355.9
+```
+
+Each cell has the processes first, and then the simulator. Times are until the payer holds the receipt, of the saved payments.
+
+| period | counter payments | on time, % | median, s | slowest 1%, s |
+| --- | --- | --- | --- | --- |
+| before the power loss | 1,006 | 83.3; 84.7 | 1.01; 0.66 | 7.9; 6.3 |
+| during it | 326 | 38.0; 46.0 | 1.03; 0.68 | 14.2; 12.4 |
+| the next 60 s | 237 | 76.4; 78.5 | 1.22; 0.70 | 8.0; 10.6 |
+| later | 1,931 | 83.9; 84.6 | 1.00; 0.70 | 6.2; 5.4 |
+| all | 3,500 | **78.9; 80.6** | 1.01; 0.69 | 8.5; 6.3 |
 
 **No promise was broken,** in 10.6 million checks. The 33 late exchanges of the last run did not return. The processes started 160,000 reservations and the simulator 141,000, against 328,000 and 188,000 then.
 

@@ -153,3 +153,28 @@ The eight towns shared the machine, so their times are rougher than those above.
 | `storm` | 139, 147, 137 | 132, 128, 126 | 0.92 |
 
 The half-connected and scattered towns, and runs of several days, are not in this comparison.
+
+## The storm at 7a291a8f
+
+| `storm --seed 301`, `sim --until 54060`: day 1 | **as given** | planned |
+| --- | --- | --- |
+| **counter payments on time**, of 21,000 | **85.3%** | 93.2% |
+| of the affordable ones | 85.5% | 93.5% |
+| their limit: both ends have power | 95.8% | 95.8% |
+| their median time | 0.83 s | 0.37 s |
+| remote payments on time | 81.0% | 87.5% |
+| estimated battery use a day of the median phone; of the worst | 3.8%; 11.6% | 3.8%; 11.6% |
+
+`storm --seed 301 --node-count 315`, as given and then on planned channels:
+
+| on time, % | day 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **counter** | 86.7 | 80.5 | 75.5 | 66.9 | 61.3 | 60.8 | 53.1 | 50.5 | 52.0 | 52.1 |
+| of the affordable | 87.0 | 81.5 | 77.2 | 69.3 | 64.5 | 64.4 | 58.0 | 53.6 | 56.2 | 56.3 |
+| remote | 88.8 | 83.1 | 83.5 | 80.2 | 73.1 | 69.7 | 66.0 | 71.0 | 68.5 | 60.7 |
+
+| on time, % | day 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| counter | 94.5 | 90.2 | 92.0 | 87.1 | 87.0 | 83.1 | 75.5 | 74.6 | 74.2 | 75.2 |
+| of the affordable | 94.8 | 92.9 | 96.0 | 94.9 | 96.6 | 94.7 | 92.1 | 93.9 | 93.6 | 95.5 |
+| remote | 89.8 | 86.9 | 87.4 | 85.3 | 82.6 | 78.7 | 76.3 | 81.4 | 75.9 | 71.3 |

@@ -171,3 +171,20 @@ The commands at the top, at dc59e450, with `--seed 1`. One run in the simulator,
 - Seven of the 16 threads compute by day, and six by night. The others wait for a neighboring cell.
 - Weighting each sample by the inverse of the threads that were busy with it gives nearly the same profile as not weighting it. So by day no single long computation dominates, and the lever is less work of every kind.
 - **A night without a new payment costs three quarters as much a second as the day.** About a sixth of its work is remote payments that search and probe again every few seconds for a day, and more than half is the relaying of packets.
+
+## After the work on speed
+
+The same peak at b39e4022. [Real processes](processes-against-simulator.md#3150-processes-on-one-machine) and [the simulator's own time](ten-days-at-full-size.md#time) have their own tables.
+
+| | limit | dc59e450 | b39e4022 |
+| --- | --- | --- | --- |
+| **on time, %** | 93.8 | 84.3 | 84.5 |
+| seconds until the attempt starts that is later committed | | 0.05, 0.10, 3.7 | 0.05, 0.10, 4.0 |
+| until the vendor accepts | | 0.48, 1.2, 4.9 | 0.47, 1.2, 5.0 |
+| **until the payer holds the receipt**; the last one | median 0.75 by a route | 0.67, 1.4, 5.3; 18.5 | 0.67, 1.4, 5.5; 18.4 |
+| late: an end without power; no live path of channels | | 217; 256 | 217; 250 |
+| late: no route found; a lock toward a node out of reach; funds; a queue | | 37; 23; 14; 3 | 27; 28; 15; 6 |
+| frames, with the preparation, millions | | 23.2 | 17.8 |
+| reservations started | | 138,402 | 127,067 |
+
+**The storm's share did not move.** Six of seven late payments have no live path or an end without power, and [no plan of reservations](limits-of-reach.md#the-storm) wins more than 0.2 points of them.
